@@ -69,7 +69,7 @@ final class Dispatcher implements AutoCloseable {
     /** The operation has already failed if the client is closed, or if the thread was interrupted while it waited. */
     private <T> Operation<T> startOperation(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
         OutstandingOperations.Entry entry = outstanding.createEntry();
-        Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), entry::removeOperation);
+        Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), entry);
         try {
             entry.addOperation(operation);
         } catch (InterruptedException exception) {

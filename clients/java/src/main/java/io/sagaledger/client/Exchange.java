@@ -16,6 +16,7 @@ final class Exchange {
     private volatile boolean waiting = true;
     private volatile boolean failedOver;
     private boolean ended;
+    private boolean aborted;
 
     Exchange(HttpClient http, @Nullable Failover failover) {
         this.http = http;
@@ -68,8 +69,13 @@ final class Exchange {
 
     synchronized void abortExchange() {
         if (!ended) {
+            aborted = true;
             thread.interrupt();
         }
+    }
+
+    synchronized boolean isAborted() {
+        return aborted;
     }
 
     /** Must run on the exchange's thread, whose interrupt status it clears. */

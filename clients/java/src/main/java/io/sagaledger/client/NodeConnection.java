@@ -103,8 +103,11 @@ final class NodeConnection implements AutoCloseable {
             throw problem;
         } catch (IOException | InterruptedException | RuntimeException exception) {
             ready = false;
+            // The interrupt that aborts an exchange would otherwise read like one of the caller's thread.
+            Object cause =
+                    exchange.isAborted() ? "the node stopped responding, so the client aborted the request" : exception;
             throw SagaledgerException.createOutcomeUnknown(
-                    "No response from %s: %s".formatted(baseUrl, exception), exception);
+                    "No response from %s: %s".formatted(baseUrl, cause), exception);
         } finally {
             exchange.endExchange();
             openExchanges.remove(exchange);

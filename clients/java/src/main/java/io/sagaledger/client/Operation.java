@@ -71,7 +71,7 @@ final class Operation<T> implements CancellableWork {
     private final ResultReader<T> reader;
     private final long startNanos = System.nanoTime();
     private final long retryTimeoutNanos;
-    private final Runnable onFinished;
+    private final OutstandingOperations.Entry entry;
     private final CompletableFuture<T> result = new ResultFuture();
     private Phase phase = Phase.WAITING;
     private int retryCount;
@@ -83,13 +83,14 @@ final class Operation<T> implements CancellableWork {
 
     private boolean mayHaveApplied;
 
-    /** Calls {@code onFinished} once, before the future completes. */
-    Operation(byte[] json, Kind kind, ResultReader<T> reader, Duration retryTimeout, Runnable onFinished) {
+    /** Leaves {@code entry} before the future completes. */
+    Operation(
+            byte[] json, Kind kind, ResultReader<T> reader, Duration retryTimeout, OutstandingOperations.Entry entry) {
         this.json = json;
         this.kind = kind;
         this.reader = reader;
         this.retryTimeoutNanos = TimeUnit.NANOSECONDS.convert(retryTimeout);
-        this.onFinished = onFinished;
+        this.entry = entry;
     }
 
     byte[] getJson() {
@@ -236,7 +237,7 @@ final class Operation<T> implements CancellableWork {
         }
         mayHaveApplied |= isWriteInFlight() || supersededWriteCount > 0;
         phase = finalPhase;
-        onFinished.run();
+        entry.removeOperation();
         return true;
     }
 }

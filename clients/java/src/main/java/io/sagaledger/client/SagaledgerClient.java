@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public final class SagaledgerClient implements AutoCloseable {
             String op,
             @JsonUnwrapped Record fields,
             @JsonProperty("wait") @Nullable String waitMode) {}
+
+    /** Shared, because the garbage collector copies every object of an unfinished operation while the client is paused. */
+    private static final Map<Class<?>, Operation.ResultReader<?>> READERS_BY_TYPE = new ConcurrentHashMap<>();
 
     private static final byte[] NO_BODY = {};
 
@@ -531,7 +535,7 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitLine(Object line, Operation.Kind kind, Class<T> type) {
-        return dispatcher.submitLine(ApiJson.serialize(line), kind, parser -> parser.readValueAs(type));
+        return dispatcher.submitLine(ApiJson.serialize(line), kind, getReader(type));
     }
 
     private <T> CompletableFuture<List<T>> readList(String path, String field, Class<T[]> type) {
@@ -552,7 +556,13 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> submitRequest(
             String method, String path, byte[] json, Operation.Kind kind, Class<T> type) {
-        return dispatcher.submitRequest(method, path, json, kind, parser -> parser.readValueAs(type));
+        return dispatcher.submitRequest(method, path, json, kind, getReader(type));
+    }
+
+    @SuppressWarnings("unchecked") // Each reader is stored under the type that it reads.
+    private static <T> Operation.ResultReader<T> getReader(Class<T> type) {
+        return (Operation.ResultReader<T>)
+                READERS_BY_TYPE.computeIfAbsent(type, key -> ApiJson.MAPPER.readerFor(key)::readValue);
     }
 
     private static String getOperatorTokensPath(String name) {

@@ -2,6 +2,7 @@ package io.sagaledger.client;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sagaledger.client.admin.AdminClient;
@@ -50,6 +51,16 @@ class FailoverTest {
             assertThat(client.getAudit(false).join()).isNotNull();
             firewall.dropOpenConnections();
             assertThat(client.createToken("bank").join()).isNotNull();
+        }
+    }
+
+    @Test
+    void explainsWhyItAbortsARequestThatItCannotRepeat() throws Exception {
+        try (var silentNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                var client = createClient(URI.create("http://127.0.0.1:" + silentNode.getLocalPort()))) {
+            assertThatThrownBy(client.createToken("bank")::join)
+                    .hasMessageContaining("the node stopped responding")
+                    .hasRootCauseInstanceOf(InterruptedException.class);
         }
     }
 
