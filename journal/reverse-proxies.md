@@ -35,4 +35,7 @@ All four cases now return every result. `X-Accel-Buffering: no` fixes the event 
 
 `ReverseProxyTest` once got status 200 and no results through Caddy, on a busy host. A mock backend reproduces that without a node: it reads the whole body, sends
 its head, and sends its content 30 ms later. With Caddy limited to one core, 354 of 12,000 responses were empty. Caddy logged "use of closed network connection"
-and "aborting with incomplete response", but ended the response normally. Sending a buffered batch's head only with its first result might make that rarer, and was not tried.
+and "aborting with incomplete response", but ended the response normally.
+
+The likely cause is that Go's client reads the end of a request body once more after sending it, which fails if the response has started by then. A forwarded batch now sends its head with its first result or
+keep-alive line. With Caddy on one busy core and a node behind it, 19 of 5,505 responses were empty before, and 0 of 12,161 afterwards. A result that is ready at once can still win the race.

@@ -1,11 +1,13 @@
 package io.sagaledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -194,6 +196,39 @@ class HttpConventionsTest extends GatewayTestBase {
             backend.deferredResponses.take().run();
             assertThat(backend.requests).hasSize(1);
         }
+    }
+
+    @Test
+    void sendsTheHeadOfAForwardedBatchWithItsFirstResult() throws Exception {
+        backend.deferredRequests = GetAccount.class::isInstance;
+        try (Socket socket = sendForwardedBatch("")) {
+            Runnable result = backend.deferredResponses.take();
+            socket.setSoTimeout(200);
+            assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(socket.getInputStream()::read);
+
+            socket.setSoTimeout(30_000);
+            result.run();
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .startsWith("HTTP/1.1 200")
+                    .contains("balance");
+        }
+    }
+
+    @Test
+    void sendsKeepAliveLinesBeforeTheFirstResultOfAForwardedBatch() throws Exception {
+        backend.deferredRequests = GetAccount.class::isInstance;
+        try (Socket socket = sendForwardedBatch("Sagaledger-Keep-Alive: ?1\r\n")) {
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("HTTP/1.1 200");
+            backend.deferredResponses.take().run();
+        }
+    }
+
+    private Socket sendForwardedBatch(String headerLines) throws Exception {
+        return sendRaw("POST /v1/batch HTTP/1.1\r\n" + HEADERS + headerLines
+                + "X-Forwarded-For: 127.0.0.1\r\nContent-Length: " + LINE.length() + "\r\n\r\n" + LINE);
     }
 
     @Test

@@ -27,7 +27,7 @@ public abstract class Exchange {
     private final RequestMemory memory;
     private final ContentQueue queuedContent = new ContentQueue();
     private @Nullable Runnable closeAction;
-    /** The head of a streamed response, while the client may still be waiting for the 100 response. */
+    /** The head of a streamed response that {@link #startStream} has not written yet. */
     private @Nullable ResponseHead deferredHead;
 
     private @Nullable ExchangeListener listener;
@@ -181,7 +181,15 @@ public abstract class Exchange {
     public final void startStream(ResponseHead responseHead) {
         deferredHead = responseHead;
         // A client that receives the final status together with the 100 does not send its body.
-        if (!head.expectsContinue() || contentReceived) {
+        if (head.expectsContinue() && !contentReceived) {
+            return;
+        }
+        // A proxy written in Go reads the end of a request body after it has sent the last byte. If it has forwarded
+        // the
+        // response head by then, that read fails and closes the connection. So the head waits for the first content.
+        if (head.forwarded() && head.contentLength() > 0 && requestEnded) {
+            startKeepAliveLines();
+        } else {
             writeDeferredHead();
         }
     }
@@ -192,16 +200,20 @@ public abstract class Exchange {
         if (responseHead != null && !closed) {
             responseStarted = true;
             writeStreamHead(responseHead);
-            if (head.keepAliveLines() && !closed) {
-                keepAliveTimer = connection
-                        .getChannel()
-                        .eventLoop()
-                        .scheduleWithFixedDelay(
-                                this::sendKeepAliveLine,
-                                KEEP_ALIVE_INTERVAL_MILLIS,
-                                KEEP_ALIVE_INTERVAL_MILLIS,
-                                TimeUnit.MILLISECONDS);
-            }
+            startKeepAliveLines();
+        }
+    }
+
+    private void startKeepAliveLines() {
+        if (head.keepAliveLines() && keepAliveTimer == null && !closed) {
+            keepAliveTimer = connection
+                    .getChannel()
+                    .eventLoop()
+                    .scheduleWithFixedDelay(
+                            this::sendKeepAliveLine,
+                            KEEP_ALIVE_INTERVAL_MILLIS,
+                            KEEP_ALIVE_INTERVAL_MILLIS,
+                            TimeUnit.MILLISECONDS);
         }
     }
 
