@@ -31,7 +31,7 @@ final class AppendReceiver {
             delivery.requestSnapshot(leaderSite);
         } else {
             EntryId hint = state.log.findPossibleMatch(slice.previous());
-            state.sendMessage(leaderSite, new Message.AppendRejection(append.generation(), hint));
+            state.sendMessage(leaderSite, new Message.AppendRejection(append.rewindCount(), hint));
         }
     }
 

@@ -14,7 +14,7 @@ final class FollowerProgress {
     /** The follower's log is not known to contain {@code sentIndex}, so only probes are sent. */
     private boolean probing;
 
-    private long generation;
+    private long rewindCount;
     private long followerCommitIndex;
     private long followerBootNonce;
     private long sendNanos;
@@ -38,10 +38,10 @@ final class FollowerProgress {
     }
 
     void onRejection(Message.AppendRejection rejection) {
-        if (rejection.generation() != generation) {
+        if (rejection.rewindCount() != rewindCount) {
             return;
         }
-        generation++;
+        rewindCount++;
         sentIndex = Math.max(ackedIndex, log.findPossibleMatch(rejection.hint()).index());
         windowStartIndex = sentIndex;
         probing = sentIndex > ackedIndex && !log.contains(rejection.hint());
@@ -97,7 +97,7 @@ final class FollowerProgress {
         sendNanos = state.node.time.getNanos();
         long commitIndex = state.getCommitIndex();
         boolean lagging = log.getTimeSpanMillis(slice.getLastIndex(), commitIndex) > Timeouts.MAX_CURRENT_LAG_MILLIS;
-        state.sendMessage(site, new Message.Append(generation, commitIndex, lagging, slice));
+        state.sendMessage(site, new Message.Append(rewindCount, commitIndex, lagging, slice));
     }
 
     /** Returns the size of the entries in memory, up to {@code index}, that the follower lacks and is able to receive. */

@@ -5,13 +5,13 @@ sealed interface Message {
     /**
      * Replicates entries.
      *
-     * @param generation counts the leader's rewinds, to recognize obsolete rejections
+     * @param rewindCount counts the leader's rewinds, to recognize obsolete rejections
      * @param lagging {@code slice} ends long before {@code commitIndex} in log time
      */
-    record Append(long generation, long commitIndex, boolean lagging, LogSlice slice) implements Message {}
+    record Append(long rewindCount, long commitIndex, boolean lagging, LogSlice slice) implements Message {}
 
     /** Rejects an append. {@code hint} is the last entry of the sender that may match the leader's log. */
-    record AppendRejection(long generation, EntryId hint) implements Message {}
+    record AppendRejection(long rewindCount, EntryId hint) implements Message {}
 
     /** States that the sender's log is durable and equal to the term leader's up to {@code durableIndex}. */
     record Ack(long durableIndex, long commitIndex) implements Message {}

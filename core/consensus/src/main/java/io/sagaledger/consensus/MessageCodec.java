@@ -58,16 +58,16 @@ final class MessageCodec {
 
     static void writeMessage(Message message, ByteWriter writer) {
         switch (message) {
-            case Message.Append(long generation, long commitIndex, boolean lagging, LogSlice slice) -> {
+            case Message.Append(long rewindCount, long commitIndex, boolean lagging, LogSlice slice) -> {
                 writer.writeByte(APPEND);
-                writer.writeVarLong(generation);
+                writer.writeVarLong(rewindCount);
                 writer.writeVarLong(commitIndex);
                 writer.writeBoolean(lagging);
                 slice.writeTo(writer);
             }
-            case Message.AppendRejection(long generation, EntryId hint) -> {
+            case Message.AppendRejection(long rewindCount, EntryId hint) -> {
                 writer.writeByte(APPEND_REJECTION);
-                writer.writeVarLong(generation);
+                writer.writeVarLong(rewindCount);
                 hint.writeTo(writer);
             }
             case Message.Ack(long durableIndex, long commitIndex) -> {

@@ -9,7 +9,6 @@ import io.sagaledger.engine.handler.Caller;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
 import io.sagaledger.engine.handler.TransferGroups;
-import io.sagaledger.engine.handler.UpdateKeys;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
 import io.sagaledger.engine.message.GroupMessage;
@@ -31,7 +30,6 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetAccounts;
-import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.ChannelReconciler;
@@ -63,8 +61,6 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final MachineContext context;
     private final HistoryAppender history;
     private final SagaEngine engine;
-    private final KeyLookup keys;
-    private final UpdateKeys updateKeys;
     private final OperationHandlers handlers;
     private final TransferGroups groups;
     private final Prefetcher prefetcher;
@@ -76,9 +72,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         context = state.context;
         history = new HistoryAppender(context, historyWriter);
         engine = state.createEngine(history);
-        keys = new KeyLookup(state, history);
-        updateKeys = new UpdateKeys(state);
-        handlers = new OperationHandlers(state, history, engine, keys);
+        handlers = new OperationHandlers(state, history, engine, new KeyLookup(state, history));
         groups = handlers.getTransferGroups();
         prefetcher = new Prefetcher(state);
         creditRepeater = new CreditRepeater(state, history);
@@ -229,9 +223,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public long hashKey(MachineRequest write) {
-        return write instanceof FencedWrite fenced
-                ? updateKeys.hashKey(fenced)
-                : keys.hashKey((Request.KeyedWrite) write);
+        return handlers.getKeyScope((Request) write).hashKey((Request) write);
     }
 
     @Override
@@ -241,16 +233,12 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain) {
-        return write instanceof FencedWrite fenced
-                ? updateKeys.checkKey(keyHash, fenced, mightContain)
-                : keys.checkKey(keyHash, (Request.KeyedWrite) write, mightContain);
+        return handlers.getKeyScope((Request) write).checkKey(keyHash, (Request) write, mightContain);
     }
 
     @Override
     public ApplyResult resolveRetry(Principal principal, MachineRequest write) {
-        return write instanceof FencedWrite fenced
-                ? handlers.resolveRetry(principal, fenced)
-                : handlers.resolveRetry(principal, (Request.KeyedWrite) write);
+        return handlers.resolveRetry(principal, (Request) write);
     }
 
     @Override

@@ -11,14 +11,16 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link FencedWrite} before its deadline, records its key, and answers its retries. */
-final class FencedWrites {
+final class FencedWrites implements KeyScope {
     private static final Response.Problem EXPIRED = new Response.Problem(
             ErrorCode.NO_QUORUM,
             "The write was not logged within %d ms. The request had no effect.".formatted(FencedWrite.TIMEOUT_MILLIS));
@@ -68,8 +70,25 @@ final class FencedWrites {
         return result;
     }
 
-    /** Answers an authorized write whose key was in use with the present state of what it changed. */
-    ApplyResult resolveRetry(Principal principal, FencedWrite fenced) {
+    @Override
+    public long hashKey(Request write) {
+        return keys.hashKey((FencedWrite) write);
+    }
+
+    @Override
+    public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
+        return keys.checkKey(keyHash, (FencedWrite) write, mightContain);
+    }
+
+    @Override
+    public Request unwrapRequest(Request write) {
+        return ((FencedWrite) write).write();
+    }
+
+    /** Answers with the present state of what {@code write} changed. */
+    @Override
+    public ApplyResult resolveRetry(Principal principal, Request write) {
+        var fenced = (FencedWrite) write;
         Function<HistoryReader, @Nullable UpdateKeyRecord> lookup = keys.createLookup(fenced);
         Supplier<Response> response = captureResponse(fenced.write());
         long enforcedVersion =

@@ -5,6 +5,7 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
@@ -14,6 +15,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the transfer that an idempotency key names: in flight, or in the history until the key expires. */
-public final class KeyLookup {
+public final class KeyLookup implements KeyScope {
     private final MachineState state;
     private final HistoryAppender history;
 
@@ -52,7 +54,9 @@ public final class KeyLookup {
     }
 
     /** Returns the same hash for every spelling of a key. */
-    public long hashKey(Request.ForKey request) {
+    @Override
+    public long hashKey(Request keyed) {
+        var request = (Request.ForKey) keyed;
         return state.context.hashKey(request.account(), request.packedKey().normalize());
     }
 
@@ -71,8 +75,35 @@ public final class KeyLookup {
                         + " characters, without spaces at its ends, and not itself in double quotes");
     }
 
-    public KeyUsage checkKey(long keyHash, Request.KeyedWrite write, LongPredicate mightContain) {
-        List<Probe> probes = createProbes(write, keyHash);
+    @Override
+    public Request unwrapRequest(Request write) {
+        return write;
+    }
+
+    /** Answers with the original transfer, if {@code request} is a retry of that. */
+    @Override
+    public ApplyResult resolveRetry(Principal principal, Request request) {
+        var write = (Request.KeyedWrite) request;
+        return findTransfer(write, stored -> {
+            if (stored == null) {
+                return new ApplyResult.Resubmit(false);
+            }
+            Response.Transfer original = stored.toResponse();
+            return write.isRetryOf(original)
+                    ? TransferResults.awaitState(original, write::isAnsweredIn)
+                    : new ApplyResult.Ready(new Response.Problem(
+                            ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                            "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
+                                    .formatted(
+                                            original.key(),
+                                            write.account(),
+                                            original.id().toApiString())));
+        });
+    }
+
+    @Override
+    public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
+        List<Probe> probes = createProbes((Request.ForKey) write, keyHash);
         boolean mayBeInHistory = false;
         for (Probe probe : probes) {
             if (findInFlight(probe) != null) {

@@ -5,7 +5,6 @@ import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.OperationSpec;
@@ -193,32 +192,14 @@ public final class OperationHandlers {
         return result;
     }
 
-    public ApplyResult resolveRetry(Principal principal, FencedWrite fenced) {
-        Response.Problem problem = authorizer.checkAccess(principal, fenced.write());
-        return problem == null ? fencedWrites.resolveRetry(principal, fenced) : new ApplyResult.Ready(problem);
+    public KeyScope getKeyScope(Request write) {
+        return write instanceof FencedWrite ? fencedWrites : keys;
     }
 
-    /** Answers a write whose key was in use with the original transfer, if it is a retry of that. */
-    public ApplyResult resolveRetry(Principal principal, Request.KeyedWrite write) {
-        Response.Problem problem = authorizer.checkAccess(principal, write);
-        if (problem != null) {
-            return new ApplyResult.Ready(problem);
-        }
-        return keys.findTransfer(write, stored -> {
-            if (stored == null) {
-                return new ApplyResult.Resubmit(false);
-            }
-            Response.Transfer original = stored.toResponse();
-            return write.isRetryOf(original)
-                    ? TransferResults.awaitState(original, write::isAnsweredIn)
-                    : new ApplyResult.Ready(new Response.Problem(
-                            ErrorCode.IDEMPOTENCY_KEY_REUSED,
-                            "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
-                                    .formatted(
-                                            original.key(),
-                                            write.account(),
-                                            original.id().toApiString())));
-        });
+    public ApplyResult resolveRetry(Principal principal, Request write) {
+        KeyScope scope = getKeyScope(write);
+        Response.Problem problem = authorizer.checkAccess(principal, scope.unwrapRequest(write));
+        return problem == null ? scope.resolveRetry(principal, write) : new ApplyResult.Ready(problem);
     }
 
     /** Returns the problem of a write for which the shard lacks capacity, or null. A problem of authorization takes precedence. */

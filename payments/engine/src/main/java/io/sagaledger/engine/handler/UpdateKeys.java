@@ -16,19 +16,19 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the idempotency keys of fenced writes. Their scope is the account, or the settings, and separate from that of transfers. */
-public final class UpdateKeys {
+final class UpdateKeys {
     private final MachineState state;
 
-    public UpdateKeys(MachineState state) {
+    UpdateKeys(MachineState state) {
         this.state = state;
     }
 
-    public long hashKey(FencedWrite fenced) {
+    long hashKey(FencedWrite fenced) {
         // No account is negative, so the complement separates these hashes from those of transfers.
         return state.context.hashKey(~getAccount(fenced), getKey(fenced));
     }
 
-    public KeyUsage checkKey(long keyHash, FencedWrite fenced, LongPredicate mightContain) {
+    KeyUsage checkKey(long keyHash, FencedWrite fenced, LongPredicate mightContain) {
         Function<HistoryReader, @Nullable UpdateKeyRecord> lookup = createLookup(fenced);
         return mightContain.test(keyHash)
                 ? new KeyUsage.Unknown(reader -> lookup.apply(reader) != null)
