@@ -59,4 +59,15 @@ limit and its usual rate. The other bank then has no refusal. `bench --flood dec
 
 The runaway limit saw only the workers' delay. It now sees the links' backlog too, which passes its unit test but did not fix the real case:
 with 1 Mbit/s links and 3,500 large holds per second from one bank, a quiet bank still had a p50 of 15.6 s and 515 refusals in 559 transfers.
-The limit's floor of 1,000 requests per second is about the capacity of such a link, and quorum was lost 2 s after the flood began. This is open.
+The limit's floor of 1,000 requests per second is about the capacity of such a link, and quorum was lost 2 s after the flood began.
+
+A second attempt used 5 x 1 with 20 shards, links of 8 Mbit/s, and 7,500 transfers/s with 2 KB of metadata beside a quiet bank's 50/s. The minimum write windows alone then hold 77 MB.
+
+| Build | Load average on 18 cores | The quiet bank's p50 during the flood, s | Flood transfers served |
+|---|---|---|---|
+| Unchanged | About 50 | 63, and 1,187 of its 1,500 failed | 2,345 in 18 s |
+| The window shrinks when a link reports a backlog; not kept, because the report came up to 3 s late | About 50 | 33; 28 | 804; 8,684 in 18 s |
+| The window counts bytes (kept) | About 150 | 16; a second run did not end within 70 s | 34,949 in 12 s |
+
+The weight fixes a burst in `BandwidthScenarioTest`, but the real case remains open, and the host was too busy to compare these runs. Two further causes are likely. The overload limit
+waits while nodes compile or change owners, also for a link's delay. And an unused congestion window of 512 KiB can put seconds of data before the heartbeats.

@@ -29,7 +29,8 @@ and now copy only committed groups.
 
 A multi-account read still copied every branch of its accounts, at every cut and on the apply thread, and another bank could hold 65,000 of them open. It now reports only
 committed ones, and keeps a reference to the immutable map of all. One more round then fetches the undecided branches of the groups that another shard reported. Filtering by the
-group's accounts instead would fail as soon as a group pays two of those that are read.
+group's accounts instead would fail as soon as a group pays two of those that are read. In one run each on a busy host, another bank sent 20,000 groups that waited
+for its endpoint, twice. Reads of their two payees then had a median of 3,355 and 191 ms before the change, and of 223 and 224 ms after it. The number that was still open was not recorded.
 
 ## Capacity
 

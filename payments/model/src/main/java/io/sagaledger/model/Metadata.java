@@ -37,6 +37,10 @@ public final class Metadata {
         return encoded[0] == 0;
     }
 
+    public int getEncodedBytes() {
+        return encoded.length;
+    }
+
     /** Returns the pairs in key order. */
     public Map<String, String> toMap() {
         return new ByteReader(encoded).readMap(ByteReader::readString);

@@ -49,6 +49,21 @@ public interface Request extends MachineRequest {
         writer.endRecord(bodyStart);
     }
 
+    /** Returns the number of legs that the request starts, each of which counts against the participant's share of the cluster. */
+    default int getLegCount() {
+        return 0;
+    }
+
+    /** Returns whether the request reads one page of a bulk scan, so that it takes turns with the participant's other replays. */
+    default boolean replaysHistory() {
+        return false;
+    }
+
+    /** Returns whether the time until the request is answered with an ended transfer belongs in the latency metrics. */
+    default boolean reportsDuration() {
+        return false;
+    }
+
     /** Executes on the shard of an account. */
     interface ForAccount extends Request {
         long account();

@@ -3,17 +3,24 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.history.Operation;
 import io.sagaledger.simulator.network.Link;
 import io.sagaledger.simulator.network.SimulatedNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The load ignores latency, and a simulated node has no load shedder, so the backlog of a full link grows for the whole test. */
+/** The load ignores latency, and a simulated node has no admission controller, so the backlog of a full link grows for the whole test. */
 class BandwidthScenarioTest {
     private static final int MEASURED_SECONDS = 5;
 
@@ -60,6 +67,38 @@ class BandwidthScenarioTest {
         assertThat(load.getResults().size() - resultCount).isBetween(950, 1_050);
         assertThat(load.takeMaxLatencyNanos()).isLessThan(SECOND);
         load.awaitAllCompleted();
+    }
+
+    @Test
+    void servesOtherTransfersDuringABurstOfLargeTransfers() {
+        var load = new FixedRateLoad(scenario, "s3n1");
+        long payer = scenario.createAccount(0);
+        long payee = scenario.createAccount(1);
+        network.limitBandwidth(links, 125_000);
+        scenario.runFor(2 * SECOND);
+        load.takeMaxLatencyNanos();
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
+
+        List<Operation> burst = IntStream.range(0, 350)
+                .mapToObj(index -> scenario.submitRequest(
+                        "s1n1",
+                        new CreateTransfer(
+                                payer,
+                                PackedKey.of("large-" + index),
+                                payee,
+                                1,
+                                25_000,
+                                null,
+                                false,
+                                true,
+                                null,
+                                attributes,
+                                Response.PayeeHint.NONE)))
+                .toList();
+
+        assertThat(burst).map(scenario::awaitResponse).hasOnlyElementsOfType(Response.Transfer.class);
+        load.awaitAllCompleted();
+        assertThat(load.takeMaxLatencyNanos()).isLessThan(2 * SECOND);
     }
 
     /** Returns the mean traffic of a link. */

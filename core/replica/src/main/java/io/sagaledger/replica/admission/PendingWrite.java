@@ -21,6 +21,9 @@ final class PendingWrite {
 
     long forwardedNanos;
 
+    /** The weight with which the write counts in the {@link WriteWindow} now, or 0. */
+    int windowWeight;
+
     PendingWrite(Principal principal, MachineRequest write, Consumer<Reply> callback, long arrivalNanos) {
         this.principal = principal;
         this.write = write;

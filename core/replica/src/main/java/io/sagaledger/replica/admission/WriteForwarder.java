@@ -114,7 +114,7 @@ public final class WriteForwarder {
     }
 
     private boolean isWindowFull() {
-        return getOutstandingCount() >= window.getSize()
+        return window.isFull()
                 || (context.getEnvironment().getCapacity().getLogMemory().isNearlyFull()
                         && (getOutstandingCount() >= MAX_COUNT_WHEN_LOG_IS_FULL || replica.isAwaitingCheckpoint()));
     }
@@ -126,9 +126,11 @@ public final class WriteForwarder {
     private void forwardWrite(PendingWrite pending) {
         GroupStatus status = replica.getGroupStatus();
         if (!replica.isServing() || context.getNowNanos() > pending.timerStartNanos + COMMIT_TIMEOUT_NANOS) {
+            window.removeWrite(pending);
             pending.callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
+        window.addWrite(pending);
         if (status.leaderNode() == NodeIds.NONE) {
             unsentWrites.add(pending);
             return;
@@ -145,6 +147,11 @@ public final class WriteForwarder {
         } else {
             forwarded.writeTo(leader.beginMessage(MessageType.FORWARD, replica.getShard()));
         }
+    }
+
+    private void deferWrite(PendingWrite pending) {
+        window.addWrite(pending);
+        unsentWrites.add(pending);
     }
 
     /** Passes a peer's write to the owner, or refuses it if it cannot be decoded. */
@@ -182,6 +189,7 @@ public final class WriteForwarder {
     private void handleRefusal(long requestId, ForwardRefusal refusal) {
         PendingWrite pending = forwardedWrites.remove(requestId);
         if (pending != null) {
+            window.removeWrite(pending);
             switch (refusal) {
                 case OVERLOADED -> pending.callback.accept(OVERLOADED);
                 case DESTINATION_BLOCKED -> pending.callback.accept(DESTINATION_BLOCKED);
@@ -190,7 +198,7 @@ public final class WriteForwarder {
                             Refusal.Kind.CONFLICT,
                             "The owner of shard=%d cannot decode the request, and may run an older release. The request had no effect."
                                     .formatted(replica.getShard())));
-                case UNAVAILABLE -> unsentWrites.add(pending);
+                case UNAVAILABLE -> deferWrite(pending);
                 case NO_CAPACITY -> reads.add(() -> confirmRefusal(pending), pending.callback);
                 case KEY_USED ->
                     reads.add(
@@ -239,7 +247,7 @@ public final class WriteForwarder {
     private void resolveResult(PendingWrite pending, ApplyResult result) {
         results.resolveWriteResult(pending.principal.participantId(), result, pending.callback, resubmit -> {
             if (resubmit.delayed()) {
-                unsentWrites.add(pending);
+                deferWrite(pending);
             } else {
                 forwardWrite(pending);
             }
@@ -252,8 +260,12 @@ public final class WriteForwarder {
             lastForwardedNanos = pending.forwardedNanos;
             lastAppliedNanos = context.getNowNanos();
             commitDelay.recordLatency(lastAppliedNanos - lastForwardedNanos);
+            int weight = pending.windowWeight;
+            window.removeWrite(pending);
             window.recordLatency(
-                    context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
+                    lastAppliedNanos - lastForwardedNanos,
+                    weight,
+                    window.getUsedWeight() + (long) weight * waitingWrites.size());
         }
         return pending;
     }
@@ -313,7 +325,10 @@ public final class WriteForwarder {
     public void expireWrites(long timeNanos) {
         forwardedWrites
                 .removeIf(pending -> getLastProgressNanos(pending) + COMMIT_TIMEOUT_NANOS <= timeNanos)
-                .forEach(pending -> pending.callback.accept(Reply.Failed.INTERRUPTED));
+                .forEach(pending -> {
+                    window.removeWrite(pending);
+                    pending.callback.accept(Reply.Failed.INTERRUPTED);
+                });
         forwardUnsentWrites();
         admitWaitingWrites();
     }

@@ -1,7 +1,9 @@
 package io.sagaledger.replica.admission;
 
+import io.sagaledger.replica.machine.MachineRequest;
+
 /**
- * The number of client writes that one replica may have between forwarding and apply. Like a delay-based congestion window, it grows
+ * The total {@link MachineRequest#getWeight weight} of the client writes that one replica may have between forwarding and apply. Like a delay-based congestion window, it grows
  * while writes return within a target latency and shrinks otherwise. That latency covers the owner's worker, the disks of a majority
  * and the local worker, so the window bounds the backlog of each, however steeply the offered load rises.
  */
@@ -13,6 +15,7 @@ final class WriteWindow {
     private final double minSize;
 
     private double size;
+    private int usedWeight;
 
     WriteWindow(long minSize) {
         this.minSize = (double) minSize;
@@ -23,14 +26,35 @@ final class WriteWindow {
         return (int) size;
     }
 
+    boolean isFull() {
+        return usedWeight >= getSize();
+    }
+
+    int getUsedWeight() {
+        return usedWeight;
+    }
+
+    /** Has no effect if {@code pending} counts already. */
+    void addWrite(PendingWrite pending) {
+        if (pending.windowWeight == 0) {
+            pending.windowWeight = pending.write.getWeight();
+            usedWeight += pending.windowWeight;
+        }
+    }
+
+    void removeWrite(PendingWrite pending) {
+        usedWeight -= pending.windowWeight;
+        pending.windowWeight = 0;
+    }
+
     /**
-     * Records a write that was applied {@code latencyNanos} after it was forwarded.
+     * Records a write of {@code weight} that was applied {@code latencyNanos} after it was forwarded.
      *
-     * @param demand the writes that are outstanding or wait for the window; a much larger window would be untested
+     * @param demand the weight of the writes that are outstanding or wait for the window; a much larger window would be untested
      */
-    void recordLatency(long latencyNanos, int demand) {
+    void recordLatency(long latencyNanos, int weight, long demand) {
         // After one round trip the window has the size at which the observed throughput would take the target latency.
         double change = (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos) - 1;
-        size = Math.clamp(size + change, minSize, minSize + 2.0 * demand);
+        size = Math.clamp(size + weight * change, minSize, minSize + 2.0 * demand);
     }
 }

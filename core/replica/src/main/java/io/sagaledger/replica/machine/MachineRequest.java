@@ -13,6 +13,11 @@ public interface MachineRequest {
         return FeatureLevel.LEVEL_1;
     }
 
+    /** Returns the size of a write, in multiples of the smallest one. */
+    default int getWeight() {
+        return 1;
+    }
+
     /** Returns whether a read must reflect every previously acknowledged write. */
     default boolean confirmed() {
         return true;

@@ -25,7 +25,7 @@ class WriteWindowTest {
     void returnsToItsMinimumWhenDemandEnds() {
         sendWindows(60_000);
 
-        window.recordLatency(ROUND_TRIP_NANOS, 0);
+        window.recordLatency(ROUND_TRIP_NANOS, 1, 0);
 
         assertThat(window.getSize()).isEqualTo(384);
     }
@@ -42,7 +42,7 @@ class WriteWindowTest {
             int writeCount = window.getSize();
             long latencyNanos = Math.max(ROUND_TRIP_NANOS, writeCount * SECOND / writesPerSecond);
             for (int index = 0; index < writeCount; index++) {
-                window.recordLatency(latencyNanos, UNLIMITED_DEMAND);
+                window.recordLatency(latencyNanos, 1, UNLIMITED_DEMAND);
             }
         }
     }

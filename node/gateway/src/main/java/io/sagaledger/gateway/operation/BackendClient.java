@@ -6,8 +6,6 @@ import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.group.CreateTransferGroup;
-import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -35,11 +33,10 @@ public final class BackendClient implements RequestSubmitter {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (request instanceof CreateTransferGroup group) {
-            queues.getQueue(principal).chargeLegs(group.legs().size());
+        if (request.getLegCount() > 0) {
+            queues.getQueue(principal).chargeLegs(request.getLegCount());
         }
-        long delayNanos =
-                request instanceof ExportHistory ? queues.getQueue(principal).reserveReplayPage() : 0;
+        long delayNanos = request.replaysHistory() ? queues.getQueue(principal).reserveReplayPage() : 0;
         if (delayNanos == 0) {
             submitNow(principal, request, callback);
         } else {

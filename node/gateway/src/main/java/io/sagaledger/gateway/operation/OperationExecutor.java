@@ -14,10 +14,8 @@ import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 
@@ -75,7 +73,7 @@ public final class OperationExecutor {
         operation
                 .getAccess()
                 .checkPrincipal(principal, operation.spec().workClass().isWrite(), gateway.settings());
-        Execution execution = new Execution(client, operation, principal, listener, index);
+        Execution execution = new Execution(client, principal, listener, index);
         execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {
             RouteCall call = operation.isFenced()
@@ -120,21 +118,15 @@ public final class OperationExecutor {
     /** One admitted operation. */
     private final class Execution implements RouteCall, Consumer<Response> {
         private final RequestSubmitter client;
-        private final Operation operation;
         private final Principal principal;
         private final ResultListener listener;
         private final long index;
         private final ParticipantQueue queue;
         private final long startNanos = System.nanoTime();
+        private boolean reportsDuration;
 
-        Execution(
-                RequestSubmitter client,
-                Operation operation,
-                Principal principal,
-                ResultListener listener,
-                long index) {
+        Execution(RequestSubmitter client, Principal principal, ResultListener listener, long index) {
             this.client = client;
-            this.operation = operation;
             this.principal = principal;
             this.listener = listener;
             this.index = index;
@@ -153,18 +145,14 @@ public final class OperationExecutor {
 
         @Override
         public void submitRequest(Request request) {
-            if (request instanceof CreateTransfer transfer && payeeLookup.appliesTo(principal, transfer)) {
-                PayeeLookup.submitWithHint(client, principal, transfer, this);
-            } else {
-                client.submitRequest(principal, request, this);
-            }
+            reportsDuration = request.reportsDuration();
+            payeeLookup.submitRequest(client, principal, request, this);
         }
 
         @Override
         public void accept(Response response) {
-            if (operation.hasType(CreateTransfer.class)
+            if (reportsDuration
                     && response instanceof Response.Transfer transfer
-                    && transfer.kind() == TransferKind.TRANSFER
                     && transfer.state().isTerminal()) {
                 gateway.metrics().recordTransferDuration(System.nanoTime() - startNanos);
             }

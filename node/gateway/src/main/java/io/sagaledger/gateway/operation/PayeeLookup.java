@@ -1,5 +1,6 @@
 package io.sagaledger.gateway.operation;
 
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -25,7 +26,16 @@ final class PayeeLookup {
         this.settingsCache = settingsCache;
     }
 
-    boolean appliesTo(Principal sender, CreateTransfer transfer) {
+    /** Submits {@code request}, after the lookup of its payee if that saves commits. */
+    void submitRequest(RequestSubmitter client, Principal sender, Request request, Consumer<Response> callback) {
+        if (request instanceof CreateTransfer transfer && appliesTo(sender, transfer)) {
+            submitWithHint(client, sender, transfer, callback);
+        } else {
+            client.submitRequest(sender, request, callback);
+        }
+    }
+
+    private boolean appliesTo(Principal sender, CreateTransfer transfer) {
         Settings settings = settingsCache.getNewest();
         if (settings.version() != settingsVersion) {
             settingsVersion = settings.version();

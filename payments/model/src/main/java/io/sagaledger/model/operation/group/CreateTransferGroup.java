@@ -10,6 +10,7 @@ import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferWeights;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
@@ -138,5 +139,15 @@ public record CreateTransferGroup(
                 reader.readVarLong(),
                 reader.readNullableString(),
                 Metadata.readFrom(reader));
+    }
+
+    @Override
+    public int getWeight() {
+        return legs.size() * TransferWeights.computeWeight(key, reference, metadata);
+    }
+
+    @Override
+    public int getLegCount() {
+        return legs.size();
     }
 }

@@ -174,4 +174,9 @@ public record ExportHistory(
                 reader.readNullable(ExportCursor::readFrom),
                 reader.readBoolean());
     }
+
+    @Override
+    public boolean replaysHistory() {
+        return true;
+    }
 }

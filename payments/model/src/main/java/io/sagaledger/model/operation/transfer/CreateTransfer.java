@@ -10,6 +10,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferWeights;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
@@ -295,5 +296,15 @@ public record CreateTransfer(
                 (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
                 (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
                 (flags & PAYEE_HINT_FLAG) == 0 ? Response.PayeeHint.NONE : Response.PayeeHint.readFields(tail));
+    }
+
+    @Override
+    public int getWeight() {
+        return TransferWeights.computeWeight(packedKey.text(), reference, attributes.metadata());
+    }
+
+    @Override
+    public boolean reportsDuration() {
+        return !hold;
     }
 }
