@@ -132,6 +132,11 @@ These ran on one host with the load of the second table, on builds from 08c8b28 
 | A closed Java client was never collected, which a generator with a new client every 2 s showed. | `close` drops its HTTP clients. |
 | The console ended a takeover when its node lost the quorum, and showed a pause of several seconds as 0.6 s without a quorum. | The takeover stays open, and pauses are incidents. |
 
+### Freeing full disks through the archive
+
+Five volumes of 700 MiB had 346 MB of history each and refused every transfer. After `--archive-url` and `--local-history-hours 1`, the first space was freed 60 minutes later, and
+transfers resumed by themselves. Of a load of 100/s that began two minutes before that, 3,821 transfers ended with `capacity_exceeded` and 40,128 completed. The balances and the deep audit were right.
+
 ### Full links
 
 All links were limited at once, for about two minutes, under an open-loop load. The host's load average was between 20 and 160. `LinkFull` fired in the first three runs, but payments did
