@@ -11,6 +11,9 @@ final class Election {
     /** In a new cluster, the time that the preferred site's process gets to start. */
     private static final long FIRST_TERM_DELAY_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
 
+    /** A replica that replays its log campaigns after all others. They cannot tell, because every replica without a leader is isolated. */
+    private static final long REPLAY_DELAY_NANOS = SITE_COUNT * Timeouts.SUCCESSOR_STAGGER_NANOS;
+
     private static final int MAX_BACKOFF_EXPONENT = 4;
 
     private final RaftState state;
@@ -92,6 +95,9 @@ final class Election {
         long delayNanos = backoffNanos + countPrecedingSites() * Timeouts.SUCCESSOR_STAGGER_NANOS;
         if (state.getTerm() == 0 && SuccessorOrder.getSite(state.group, 0) != node.site) {
             delayNanos += FIRST_TERM_DELAY_NANOS;
+        }
+        if (monitor.isReplaying()) {
+            delayNanos += REPLAY_DELAY_NANOS;
         }
         return time.hasElapsed(firstDueNanos, delayNanos);
     }

@@ -152,6 +152,8 @@ final class Recovery {
         RecoveryQuorum quorum = evaluateQuorum(state.getDiskState());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
             probableSinceNanos = node.time.getNanos();
+        }
+        if (quorum == RecoveryQuorum.PROBABLE || isGenerationConfirmed()) {
             // The state machine replays the log during the wait. Before these replies, a newer generation could have
             // abandoned it.
             state.advanceCommitIndex(state.generations.getCommittedId().index());
@@ -174,10 +176,22 @@ final class Recovery {
         enterPhase(Phase.FETCH);
     }
 
+    /** Returns whether a majority with its disks knows of no newer generation, whose first term is on three disks. */
+    private boolean isGenerationConfirmed() {
+        return streamDiskStates(state.getDiskState())
+                                .filter(disk -> disk != DiskState.LOST)
+                                .count()
+                        >= QUORUM_SIZE
+                && !Generations.startsGeneration(
+                        state.generations.getCommittedId().term(), state.getTerm());
+    }
+
+    private Stream<DiskState> streamDiskStates(DiskState localState) {
+        return Stream.concat(Stream.of(localState), replies.values().stream().map(Message.RecoveryReply::diskState));
+    }
+
     private RecoveryQuorum evaluateQuorum(DiskState localState) {
-        return RecoveryQuorum.evaluateStates(
-                Stream.concat(Stream.of(localState), replies.values().stream().map(Message.RecoveryReply::diskState))
-                        .toList());
+        return RecoveryQuorum.evaluateStates(streamDiskStates(localState).toList());
     }
 
     private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {

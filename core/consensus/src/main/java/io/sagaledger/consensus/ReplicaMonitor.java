@@ -49,6 +49,11 @@ final class ReplicaMonitor {
         return state.members.countConnectedSites() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
     }
 
+    /** Returns whether the replica has had no leader since its start, and still applies the entries from before it. */
+    boolean isReplaying() {
+        return leaderContactNanos == 0 && delivery.getApplyLagMillis() > MAX_LAG_MILLIS;
+    }
+
     boolean isApplyLagging() {
         return delivery.isAwaitingSnapshot()
                 || delivery.getBacklogBytes() > state.node.config.unappliedBytes()

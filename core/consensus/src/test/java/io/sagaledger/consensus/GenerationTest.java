@@ -96,6 +96,34 @@ class GenerationTest {
     }
 
     @Test
+    void replaysTheLogOnceThreeSitesHaveRebooted() {
+        cluster.commitEntries(0, 20);
+        cluster.runFor(1_000);
+        members.forEach(TestNode::crashProcess);
+
+        members.subList(0, 3).forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        cluster.runFor(1_000);
+
+        assertThat(members.subList(0, 3)).allSatisfy(node -> {
+            assertThat(node.statuses.get(0).recovering()).isTrue();
+            assertThat(node.delivered.get(0).index()).isEqualTo(cluster.checker.getCommitIndex(0));
+        });
+    }
+
+    @Test
+    void electsNoReplicaThatStillReplaysItsLog() {
+        cluster.usesDefaultConfig = true;
+        cluster.startLoad(100, 5_000);
+        cluster.runFor(6_000);
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        members.getFirst().applyPaused = true;
+
+        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
+
+        assertThat(cluster.findOwner(0)).isNotZero();
+    }
+
+    @Test
     void keepsEntriesWhenOneSiteIsAbsentAndOneMachineWasRolledBackWithItsWitness() {
         TestDisk oldCopy = members.get(1).disk.copyAfterCrash(0);
         commitOnFirstThreeSites(5);

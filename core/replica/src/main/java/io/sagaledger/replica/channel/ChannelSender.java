@@ -192,9 +192,13 @@ public final class ChannelSender {
         }
     }
 
-    /** Entries that only a new generation has committed may reuse the sequences of lost messages. */
+    /**
+     * Entries that only a new generation has committed may reuse the sequences of lost messages. A recovering replica replays entries whose
+     * messages were sent long ago.
+     */
     private boolean canSend(int destination) {
-        return !channels.get().getSuspensions().isSuspended(destination)
+        return !replica.getGroupStatus().recovering()
+                && !channels.get().getSuspensions().isSuspended(destination)
                 && !Generations.startsGeneration(
                         appliedTerm.getAsLong(), replica.getGroupStatus().term());
     }
