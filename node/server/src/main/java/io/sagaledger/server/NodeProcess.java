@@ -8,6 +8,7 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.log.LogFormat;
 import io.sagaledger.server.log.LogOutput;
+import io.sagaledger.server.tls.TlsReloader;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -41,6 +42,11 @@ public final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
+            if (config.tls() != null) {
+                // The first signature builds a table. That takes a second longer behind the compilations that
+                // preloading queues.
+                TlsReloader.checkFiles(config.tls());
+            }
             ClassPreloader.initializeClasses();
             Node node = Node.start(config, Release.CURRENT, watchdog, this::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));

@@ -48,6 +48,11 @@ public final class TlsReloader {
         current = createVersion(contents, material);
     }
 
+    /** Throws {@link ConfigException} if a file is unreadable or malformed, or a key does not match its certificate. */
+    public static void checkFiles(TlsFiles files) {
+        TlsMaterial.parseContents(files, TlsMaterial.readContents(files));
+    }
+
     public PeerTls getPeerTls() {
         return current.peerTls();
     }

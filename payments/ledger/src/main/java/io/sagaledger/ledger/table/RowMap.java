@@ -151,7 +151,13 @@ public final class RowMap {
     public void restore(ChunkReader chunks) {
         chunks.beginItem().readList(page -> page.readVarLong() + page.readVarLong());
         TableSnapshot.readRows(
-                chunks, columnCount, values -> findOrInsert(values[KEY_COLUMN]).copyFrom(values));
+                chunks, columnCount, values -> rows.get(rows.appendRow()).copyFrom(values));
+        // A separate loop over an index of the final size takes a quarter of the time, because its cache misses
+        // overlap.
+        int[] tags = new int[size()];
+        Arrays.setAll(tags, rowIndex -> hashKey(peekRow(rowIndex).get(KEY_COLUMN)));
+        index.addConsecutiveSlots(tags);
+        lastSlot = probeIndex(lastKey);
     }
 
     /** Remembers its result, because the authorization and each step of a command look up the same account. */

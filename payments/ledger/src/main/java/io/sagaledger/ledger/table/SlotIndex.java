@@ -71,6 +71,19 @@ public final class SlotIndex {
         insertBucket(toBucket(tag, slot));
     }
 
+    /** Fills this empty index with the slots from 1 on. */
+    void addConsecutiveSlots(int[] tags) {
+        for (int tag : tags) {
+            sizes[getSegmentIndex(tag)]++;
+        }
+        for (int segment = 0; segment < segments.length; segment++) {
+            resizeSegment(segment);
+        }
+        for (int slot = 1; slot <= tags.length; slot++) {
+            insertBucket(toBucket(tags[slot - 1], slot));
+        }
+    }
+
     /** Removes an entry that exists. */
     public void remove(int tag, int slot) {
         int segment = getSegmentIndex(tag);
