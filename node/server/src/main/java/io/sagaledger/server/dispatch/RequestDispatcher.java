@@ -32,7 +32,8 @@ public final class RequestDispatcher {
     private static final Response STOPPING =
             new Response.Problem(ErrorCode.NO_QUORUM, "The node is shutting down. The request had no effect.");
     private static final Response RECOVERING = new Response.Problem(
-            ErrorCode.NO_QUORUM, "The node is recovering, and no site serves yet. The request had no effect.");
+            ErrorCode.NO_QUORUM,
+            "The node has started, and the cluster has not resumed yet. The request had no effect.");
     private static final Response STALLED =
             new Response.Problem(ErrorCode.NO_QUORUM, "A thread of this node has stalled. The request had no effect.");
 
@@ -86,7 +87,7 @@ public final class RequestDispatcher {
         this.stalled = stalled;
     }
 
-    /** Sets whether this node recovers while no site serves. Routing the clients' retries would then only delay the recovery. */
+    /** Sets whether this node waits for the cluster to resume after its start. Routing the clients' retries would then only delay the recovery. */
     public void setRecovering(boolean recovering) {
         this.recovering = recovering;
     }

@@ -42,6 +42,8 @@ public final class HealthMonitor {
     private final Readiness readiness = new Readiness(System.nanoTime());
 
     private final Readiness catchUp = new Readiness(System.nanoTime());
+    private final StartupGate startup = new StartupGate();
+    private final long startMillis = System.currentTimeMillis();
     private final ShardProber shards;
     private boolean hadCurrentSettings;
     private volatile Health processHealth = Health.HEALTHY;
@@ -79,7 +81,11 @@ public final class HealthMonitor {
                 || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
             shards.pollControlShard();
         }
-        requests.setRecovering(getHealth() == Health.RECOVERING && !isAnyShardAvailable(nowNanos));
+        startup.recordSample(
+                isAnyShardAvailable(nowNanos),
+                areAllShardsAvailable(nowNanos) && !shards.hasInterruptedSagas(startMillis),
+                nowNanos);
+        requests.setRecovering(!startup.isOpen());
         hadCurrentSettings |= settingsCurrent.getLatestResult();
         if (shards.isSiteCatchingUp()) {
             readiness.recordSiteCatchUp(nowNanos);
@@ -109,6 +115,7 @@ public final class HealthMonitor {
     /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
     public boolean isReady() {
         return membership.isInService()
+                && startup.isOpen()
                 && processHealth.canServe()
                 && readiness.isReady(System.nanoTime())
                 && (tls == null || !tls.hasExpiredCertificate());
@@ -133,10 +140,14 @@ public final class HealthMonitor {
                 .anyMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos));
     }
 
+    private boolean areAllShardsAvailable(long nowNanos) {
+        return IntStream.range(0, getControlShard())
+                .allMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos));
+    }
+
     private boolean servesAllShards(long nowNanos) {
         return streamUnservedShards().findAny().isEmpty()
-                && IntStream.range(0, getControlShard())
-                        .allMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos))
+                && areAllShardsAvailable(nowNanos)
                 && settingsCurrent.getLatestResult();
     }
 

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -65,6 +66,14 @@ final class ShardProber {
     /** Returns whether a reachable replica in this site does not serve yet. */
     boolean isSiteCatchingUp() {
         return !siteReplicas.getLatestResult().stream().allMatch(ShardStatus::serving);
+    }
+
+    /** Returns whether a serving replica in this site has inherited sagas, and one that has been active since before {@code timeMillis}. */
+    boolean hasInterruptedSagas(long timeMillis) {
+        return siteReplicas.getLatestResult().stream()
+                .filter(ShardStatus::serving)
+                .map(SagaStatistics::of)
+                .anyMatch(sagas -> sagas.inherited() > 0 && sagas.oldestActiveMillis() < timeMillis);
     }
 
     /** Returns {@link Long#MIN_VALUE} if {@code shard} has never answered. */
