@@ -78,7 +78,12 @@ public final class PlacementAgent {
         return map;
     }
 
-    /** Opens the replicas and starts {@code consensus}, which has replayed its WAL and has no thread yet. */
+    /** Opens the replicas of the map. It needs nothing from the WAL, and precedes {@link #startReplicas}. */
+    public void openReplicas() throws IOException {
+        replicas.openAssignedReplicas();
+    }
+
+    /** Starts {@code consensus}, which has replayed its WAL and has no thread yet. */
     public void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
         replicas.startReplicas(consensus, diskState);
     }

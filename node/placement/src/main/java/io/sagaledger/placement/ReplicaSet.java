@@ -31,6 +31,8 @@ final class ReplicaSet {
     /** Shards whose removal is still passing through the threads. They cannot be opened again until it ends. */
     private final Set<Integer> closingShards = new HashSet<>();
 
+    private final List<GroupSpec> unstartedGroups = new ArrayList<>();
+
     ReplicaSet(int node, NodeStorage storage, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
         this.node = node;
         this.storage = storage;
@@ -38,15 +40,21 @@ final class ReplicaSet {
         this.currentMap = currentMap;
     }
 
-    /** Opens this node's replicas, queues the loading of their checkpoints, and starts {@code consensus} with their groups. */
+    /** Opens the replicas that the map assigns to this node, and queues the loading of their checkpoints. */
+    void openAssignedReplicas() throws IOException {
+        for (int shard : currentMap.get().listShards(node)) {
+            unstartedGroups.add(openReplica(shard, _ -> {}));
+        }
+    }
+
+    /** Opens the retained replicas too, and starts {@code consensus} with all groups. */
     void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
         ClusterMap map = currentMap.get();
         Set<Integer> replayedShards = consensus.getReplayedMembers().keySet();
-        List<Integer> shards = new ArrayList<>(map.listShards(node));
         for (int shard : storage.listShards()) {
             if (!map.hasReplica(shard, node)) {
                 if (map.retainsReplica(shard, node) && replayedShards.contains(shard)) {
-                    shards.add(shard);
+                    unstartedGroups.add(openReplica(shard, _ -> {}));
                 } else {
                     storage.deleteShard(shard);
                 }
@@ -55,11 +63,12 @@ final class ReplicaSet {
 
         List<GroupSpec> resumedGroups = new ArrayList<>();
         List<GroupSpec> addedGroups = new ArrayList<>();
-        for (int shard : shards) {
+        for (GroupSpec group : unstartedGroups) {
             // Consensus takes an empty WAL for a new cluster, in which a moved replica would vote without its entries.
-            boolean resumed = map.version() == 0 || replayedShards.contains(shard);
-            (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
+            boolean resumed = map.version() == 0 || replayedShards.contains(group.group());
+            (resumed ? resumedGroups : addedGroups).add(group);
         }
+        unstartedGroups.clear();
         consensus.setFenceHandler(replica -> environment.postToAgent(() -> rebuildReplica(replica)));
         consensus.startGroups(diskState, resumedGroups);
         addedGroups.forEach(consensus::addGroup);

@@ -36,6 +36,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,8 +105,6 @@ final class NodeReplicas {
                         context.createSender(Lane.HEARTBEAT),
                         storage.getWal(),
                         new QueuedConsensusListener(context.topology, threads.workers, context.logClock)));
-        DiskState diskState = storage.replayWal(consensus::replayWalRecord);
-        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
         NodePlacement placement = new NodePlacement(
                 config.dataDirectory(),
@@ -118,12 +120,14 @@ final class NodeReplicas {
                 storage,
                 placement);
         context.membership.applyMap(agent.getMap());
+        startWorkers(frames);
+        DiskState diskState = replayWalAndOpenReplicas(storage, consensus, agent);
+        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
         if (diskState == DiskState.LOST) {
             // An empty or old disk cannot tell whether this release may join the cluster.
             context.descriptions.awaitFirstPeer();
             context.featureLevel.raiseLevel(context.descriptions.getHighestActiveLevel());
         }
-        startWorkers(frames);
         agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
         threads.workers.forEach(
@@ -150,6 +154,25 @@ final class NodeReplicas {
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         threads.scheduleTask(
                 HealthMonitor.POLL_INTERVAL, () -> resources.updateMemoryLimits(storage, context.transport, frames));
+    }
+
+    /** Does both at once, because each takes seconds. */
+    private static DiskState replayWalAndOpenReplicas(
+            NodeStorage storage, ConsensusNode consensus, PlacementAgent agent) throws IOException {
+        var replay = new FutureTask<>(() -> storage.replayWal(consensus::replayWalRecord));
+        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("wal-replay").factory())) {
+            executor.execute(replay);
+            agent.openReplicas();
+        }
+        if (replay.state() == Future.State.SUCCESS) {
+            return replay.resultNow();
+        }
+        switch (replay.exceptionNow()) {
+            case IOException exception -> throw exception;
+            case RuntimeException exception -> throw exception;
+            case Throwable error -> throw new IllegalStateException("the replay of the WAL failed", error);
+        }
     }
 
     /** Call after the node's threads have stopped. */

@@ -100,6 +100,7 @@ public final class NodeProcess {
         }
 
         node.onStarted(diskState);
+        placement.openReplicas();
         placement.startReplicas(consensus, diskState);
         placementLoop.startLoop(this::tickPlacement);
         consensusLoop.startLoop(consensus::flushOutput);
