@@ -58,6 +58,10 @@ final class ConsensusLinks {
         transportStatus = status;
     }
 
+    void setClusterSaturated(boolean saturated) {
+        degradation.setClusterSaturated(saturated);
+    }
+
     boolean isDialing(int node) {
         return transportStatus.dialingNodes().contains(node);
     }

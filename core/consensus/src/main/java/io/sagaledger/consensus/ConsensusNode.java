@@ -284,6 +284,11 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setProcessHealth(health);
     }
 
+    /** Sets whether the load keeps most nodes busy, in which case slow workers do not degrade this node. */
+    public void setClusterSaturated(boolean saturated) {
+        node.links.setClusterSaturated(saturated);
+    }
+
     public void setTransportStatus(TransportStatus status) {
         node.links.setTransportStatus(status);
     }

@@ -40,6 +40,7 @@ final class DegradationDetector {
     private long contactNanos;
     private long backoffNanos;
     private long faultNanos;
+    private boolean clusterSaturated;
 
     DegradationDetector(NodeTime time) {
         this.time = time;
@@ -73,8 +74,10 @@ final class DegradationDetector {
                 && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
             peerBacklogNanos = time.getNanos();
         }
-        if (!connected.isEmpty()
-                && computePeerMedian(connected, NetworkQuality::applyLagMillis) > MAX_PEER_APPLY_LAG_MILLIS) {
+        // Admission holds the load where the second slowest site just keeps up, so most peers show no lag even then.
+        if (clusterSaturated
+                || (!connected.isEmpty()
+                        && computePeerMedian(connected, NetworkQuality::applyLagMillis) > MAX_PEER_APPLY_LAG_MILLIS)) {
             peerApplyLagNanos = time.getNanos();
         }
         if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
@@ -156,6 +159,10 @@ final class DegradationDetector {
             backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         }
         faultNanos = Math.max(faultNanos, newFaultNanos);
+    }
+
+    void setClusterSaturated(boolean saturated) {
+        clusterSaturated = saturated;
     }
 
     NetworkQuality getQuality() {

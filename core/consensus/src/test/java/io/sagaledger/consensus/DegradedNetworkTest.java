@@ -165,6 +165,20 @@ class DegradedNetworkTest {
     }
 
     @Test
+    void movesGroupsFromTheSlowestNodeOnlyAfterTheClusterIsNoLongerSaturated() {
+        List<Long> terms = getTerms();
+        cluster.getNode(SICK_NODE).consensus.setClusterSaturated(true);
+        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 450;
+        cluster.startLoad(20, 30_000);
+        cluster.runFor(10_000);
+        assertThat(getTerms()).isEqualTo(terms);
+
+        cluster.getNode(SICK_NODE).consensus.setClusterSaturated(false);
+
+        assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(12_000);
+    }
+
+    @Test
     void movesNoGroupFromTheOwnerOfAHotGroup() {
         List<Long> terms = getTerms();
         cluster.getNode(SICK_NODE).applyDelayMillis = group -> group == SICK_NODE ? 450 : 0;

@@ -138,6 +138,7 @@ final class NodeReplicas {
         Runnable recordCycle = context.watchdog.addThread("consensus");
         threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
+            state.setClusterSaturated(context.admission.isClusterSaturated());
             context.admission.recordLinkDelay(state.getLinkBacklogNanos());
             context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushFrames();

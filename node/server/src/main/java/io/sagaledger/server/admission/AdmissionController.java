@@ -28,6 +28,7 @@ public final class AdmissionController {
     private volatile long linkDelayNanos;
     private volatile double share = Double.POSITIVE_INFINITY;
     private volatile long clusterDelayNanos;
+    private volatile boolean saturated;
 
     // State of the thread that calls updateRates.
     private final UsageMeter meter = new UsageMeter();
@@ -66,6 +67,11 @@ public final class AdmissionController {
         return clusterDelayNanos;
     }
 
+    /** Returns whether a load that is limited, or has just risen, keeps most nodes busy. */
+    public boolean isClusterSaturated() {
+        return saturated;
+    }
+
     /** Recomputes the rates, and returns the {@link LoadReport} for the other nodes, or null if none needs it. */
     byte @Nullable [] updateRates(ParticipantQueues queues, boolean ready, boolean settling, long nowNanos) {
         long elapsedNanos = Math.max(1, nowNanos - updateNanos);
@@ -77,6 +83,7 @@ public final class AdmissionController {
         int flags = controller.updateShare(load, Math.min(elapsedNanos, 2 * LoadReporter.INTERVAL.toNanos()) / 1e9);
         share = controller.getShare();
         clusterDelayNanos = load.computeDelayNanos();
+        saturated = load.areMostNodesBusy() && (controller.isLimited() || !load.isRateSteady());
         boolean backlogTemporary = controller.isBacklogTemporary(load);
         queues.forEachQueue((participantId, queue) -> {
             queue.setStreamsWaiting(backlogTemporary || load.isBulkQueue(participantId, localNode));

@@ -155,6 +155,14 @@ final class ClusterLoad {
                                 .sum();
     }
 
+    /** Returns whether most nodes have a worker that runs, or waits for a core, for over half of the time. */
+    boolean areMostNodesBusy() {
+        long busyCount = reportsByNode.values().stream()
+                .filter(report -> report.maxCpuDelayNanos() > WorkerLoad.computeMaxCpuDelayNanos(0.5))
+                .count();
+        return busyCount >= NodeIds.QUORUM_SIZE && 2 * busyCount > reportsByNode.size();
+    }
+
     boolean isAnyParticipantThrottled() {
         return streamUsages().anyMatch(Usage::throttled);
     }

@@ -28,6 +28,10 @@ public record WorkerLoad(long[] delayNanosByIgnoredSite, double utilization, int
 
     /** Returns the longest delay that the utilization can explain. A slow network delays an idle worker too. */
     long getMaxCpuDelayNanos() {
+        return computeMaxCpuDelayNanos(utilization);
+    }
+
+    static long computeMaxCpuDelayNanos(double utilization) {
         return (long) (utilization * utilization * ShareController.OVERLOAD_DELAY_NANOS);
     }
 }

@@ -289,6 +289,22 @@ class AdmissionControllerTest {
         assertUnthrottled(clients);
     }
 
+    @Test
+    void reportsSaturationThroughoutAnOverloadButNotForOneSlowNode() {
+        List<Client> clients = addClients(10, CAPACITY_PER_SECOND * 8 / 10);
+        cluster.runForSeconds(60);
+        cluster.extraWorkerDelayMillis = node -> node == 0 ? 500 : 0;
+        cluster.runForSeconds(1);
+        assertThat(cluster.isSaturated()).isFalse();
+
+        clients.forEach(client -> client.ratePerSecond *= 3);
+
+        for (int step = 0; step < 60; step++) {
+            cluster.runForSeconds(0.5);
+            assertThat(cluster.isSaturated()).as("step=%d", step).isTrue();
+        }
+    }
+
     private List<Client> addClients(int count, int totalRatePerSecond) {
         return Stream.generate(() -> cluster.addClient(totalRatePerSecond / count))
                 .limit(count)

@@ -135,6 +135,10 @@ final class ClusterModel {
         }
     }
 
+    boolean isSaturated() {
+        return controllers.getFirst().isClusterSaturated();
+    }
+
     private void serveWrites(long admittedCount) {
         for (int commit = 0; commit < 3; commit++) {
             futureWork[(step + commit * STEPS_PER_COMMIT) % futureWork.length] += admittedCount / 3.0;
