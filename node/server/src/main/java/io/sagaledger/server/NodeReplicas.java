@@ -121,12 +121,18 @@ final class NodeReplicas {
                 placement);
         context.membership.applyMap(agent.getMap());
         startWorkers(frames);
-        DiskState diskState = replayWalAndOpenReplicas(storage, consensus, agent);
+        boolean hasReplicas = !storage.listShards().isEmpty();
+        DiskState diskState = hasReplicas
+                ? replayWalAndOpenReplicas(storage, consensus, agent)
+                : storage.replayWal(consensus::replayWalRecord);
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
         if (diskState == DiskState.LOST) {
             // An empty or old disk cannot tell whether this release may join the cluster.
             context.descriptions.awaitFirstPeer();
             context.featureLevel.raiseLevel(context.descriptions.getHighestActiveLevel());
+        }
+        if (!hasReplicas) {
+            agent.openReplicas();
         }
         agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
