@@ -9,7 +9,7 @@ import java.util.Map;
 /** Calls participants' endpoints for the shards that a worker owns. Each endpoint has its own queue, so a slow one delays no other. */
 public final class EndpointScheduler {
     /** The resumption budget per post interval, which leaves room for new traffic. The participants share it. */
-    private static final int MAX_RESUMED_CALLS = 640;
+    private static final int MAX_RESUMED_CALLS = 1_920;
 
     /** Keeps the posts of many participants large enough to be cheap. */
     private static final int MIN_RESUMED_CALLS_PER_POST = 32;
