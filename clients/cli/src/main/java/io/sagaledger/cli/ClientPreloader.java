@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import io.sagaledger.client.ApiJson;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 
-/** Initializes the JSON and TLS classes on other cores while the main thread parses the command line. */
+/** Initializes the JSON, TLS and HTTP classes on other cores while the main thread parses the command line. */
 final class ClientPreloader {
     record Sample(long id, List<String> names) {}
 
@@ -37,6 +38,7 @@ final class ClientPreloader {
             SSLEngine engine = context.createSSLEngine();
             engine.setUseClientMode(true);
             engine.beginHandshake();
+            HttpClient.newBuilder().sslContext(context).build().shutdownNow();
         } catch (GeneralSecurityException | IOException _) {
             // A command that needs TLS reports the failure itself.
         }

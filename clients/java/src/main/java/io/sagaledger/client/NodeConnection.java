@@ -67,6 +67,10 @@ final class NodeConnection implements AutoCloseable {
         return ready;
     }
 
+    boolean isProbing() {
+        return probing;
+    }
+
     /**
      * Sends a request and blocks until {@code reader} has consumed the response.
      *

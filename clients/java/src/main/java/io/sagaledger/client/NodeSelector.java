@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the first ready node. When that one fails, its neighbors in the list often have the same fault, and each would cost another
- * timeout. So the nodes are probed in quick succession, and requests wait for the first answer. Thread-safe.
+ * timeout. So the nodes are probed in quick succession, and requests wait for the first answer. A new client starts with such a search,
+ * which is shorter than the timeout of a request. Thread-safe.
  */
 final class NodeSelector {
     /** All probes start within this many ticks, and the search ends after twice as many. */
@@ -25,9 +26,12 @@ final class NodeSelector {
     private @Nullable NodeConnection selected;
     private @Nullable CompletableFuture<NodeConnection> search;
     private int searchTickCount;
+    /** For so many more ticks, the first search probes only the first node. That exceeds a TLS handshake in a new JVM. */
+    private int exclusiveTickCount;
 
     NodeSelector(List<NodeConnection> nodes) {
         this.nodes = nodes;
+        exclusiveTickCount = nodes.size() > 1 ? PROBE_TICKS / 2 : 0;
     }
 
     /** Blocks during a search. */
@@ -51,7 +55,7 @@ final class NodeSelector {
         if (search != null) {
             return search;
         }
-        if (selected == null || selected.isReady() || !isAnyNodeReady()) {
+        if (exclusiveTickCount == 0 && (selected == null || selected.isReady() || !isAnyNodeReady())) {
             selected = findReadyNode(nodes).orElse(null);
             return CompletableFuture.completedFuture(selected == null ? drawNode() : selected);
         }
@@ -67,12 +71,18 @@ final class NodeSelector {
         if (search == null) {
             return;
         }
+        boolean probing = probedNodes.stream().anyMatch(NodeConnection::isProbing);
         Optional<NodeConnection> answered = findReadyNode(probedNodes);
-        if (answered.isPresent() || ++searchTickCount > 2 * PROBE_TICKS) {
+        if (answered.isPresent() || (candidates.isEmpty() && !probing) || ++searchTickCount > 2 * PROBE_TICKS) {
             endSearch(answered.or(() -> findReadyNode(nodes)).orElseGet(this::drawNode));
             return;
         }
-        for (int count = Math.ceilDiv(nodes.size(), PROBE_TICKS); count > 0 && !candidates.isEmpty(); count--) {
+        int probeCount = Math.ceilDiv(nodes.size(), PROBE_TICKS);
+        if (exclusiveTickCount > 0) {
+            exclusiveTickCount--;
+            probeCount = probing ? 0 : 1;
+        }
+        for (int count = probeCount; count > 0 && !candidates.isEmpty(); count--) {
             probedNodes.add(candidates.remove());
             probedNodes.getLast().verifyReadiness(this::isAnyNodeReady);
         }
@@ -83,6 +93,7 @@ final class NodeSelector {
             search.complete(result);
         }
         search = null;
+        exclusiveTickCount = 0;
         selected = result;
         candidates.clear();
         probedNodes.clear();

@@ -126,6 +126,19 @@ class FailoverTest {
     }
 
     @Test
+    void sendsTheFirstRequestOnlyToANodeThatIsReady() throws Exception {
+        try (var first = new MockNode(request -> MockNode.COMPLETED);
+                var second = new MockNode(request -> MockNode.COMPLETED);
+                var client =
+                        new SagaledgerClient(new ClientConfig(List.of(first.getUrl(), second.getUrl()), "token"))) {
+            first.setReady(false);
+
+            assertThat(client.createTransfer(TRANSFER).join().state()).isEqualTo(Transfer.State.COMPLETED);
+            assertThat(first.getRequests()).isEmpty();
+        }
+    }
+
+    @Test
     void retriesAndProbesAgainAfterAnHttpClientCouldNotBeCreated() throws Exception {
         // An uninitialized context fails the creation of an HttpClient, as a lack of file descriptors does.
         SSLContext context = SSLContext.getInstance("TLS");
