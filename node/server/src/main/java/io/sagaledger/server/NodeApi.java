@@ -68,6 +68,7 @@ final class NodeApi {
                 () -> reporter.reportLoad(
                         context.membership.getMap(),
                         monitoring.health.isReady(),
+                        monitoring.health.getHealth(),
                         monitoring.health.getReplicaStatuses()));
         LOG.info(
                 "Node {} listens on host={} api_port={} peer_port={} tls={}",

@@ -103,7 +103,7 @@ final class ClusterLoad {
     }
 
     /** Ignores the links of two sites, because both ends of a bad link report it. */
-    private long computeLinkDelayNanos() {
+    long computeLinkDelayNanos() {
         return readyReportsBySite.values().stream()
                 .mapToLong(site -> site.stream()
                         .mapToLong(LoadReport::linkDelayNanos)

@@ -1,7 +1,7 @@
 package io.sagaledger.server.admission;
 
 /**
- * Holds a delay at a target by limiting the cluster's rate to a multiple of what it currently serves. Near the target the rate has no
+ * Holds a delay at a target by limiting the cluster's rate to a multiple of what it currently serves. That rate has a short
  * memory, so all nodes compute the same one, and it follows a capacity that changes, as after a pause or while code is compiled.
  */
 final class DelayLimit {
@@ -11,6 +11,9 @@ final class DelayLimit {
     /** How long the backlog of a collector pause may take to drain. A limit also ends after it has throttled nobody for this long. */
     static final double TRANSIENT_SECONDS = 2;
 
+    /** Below its capacity a cluster serves what it admits, so a shorter average would compound the factor before the delay responds. */
+    private static final double AVERAGING_SECONDS = 3;
+
     private final long targetNanos;
 
     /** Rises while the delay is above the target and falls otherwise, so that a brief drain does not hide an overload. */
@@ -18,6 +21,7 @@ final class DelayLimit {
 
     private double remainingSeconds;
     private double activeSeconds;
+    private double servedRate;
     private double share;
 
     DelayLimit(long targetNanos) {
@@ -42,10 +46,8 @@ final class DelayLimit {
     }
 
     /** Random arrivals exceed any multiple of their own rate at times, so throttling without a delay shows no overload. */
-    void renewLimitIfDelayed(long delayNanos) {
-        if (delayNanos > targetNanos / 2) {
-            renewLimit();
-        }
+    boolean isStillNeeded(long delayNanos) {
+        return delayNanos > targetNanos / 2;
     }
 
     double getActiveSeconds() {
@@ -57,12 +59,14 @@ final class DelayLimit {
     }
 
     /** Returns the most that one participant may use, in cost per second. */
-    double updateShare(ClusterLoad load, long delayNanos) {
+    double updateShare(ClusterLoad load, long delayNanos, double elapsedSeconds) {
+        double weight = isActive() ? -Math.expm1(-elapsedSeconds / Math.min(activeSeconds / 2, AVERAGING_SECONDS)) : 1;
+        servedRate += weight * (load.computeServedRate() - servedRate);
         // A delay near zero does not show how much capacity is unused, so it must not cause an overshoot.
         double factor = Math.pow((double) targetNanos / Math.max(targetNanos / 2, delayNanos), GAIN);
         // A cluster that serves little because little is offered has not lost capacity.
         double minShare = isActive() && delayNanos < targetNanos / 2 ? share : 0;
-        share = Math.max(minShare, load.divideRate(factor * load.computeServedRate()));
+        share = Math.max(minShare, load.divideRate(factor * servedRate));
         return isActive() ? share : Double.POSITIVE_INFINITY;
     }
 }

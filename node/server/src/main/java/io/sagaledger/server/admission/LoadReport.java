@@ -32,9 +32,9 @@ record LoadReport(
         CONGESTED,
         /** It is compiling its code or has just seen a change of owner, whose backlog ends by itself. */
         SETTLING,
-        /** It has just found the cluster overloaded. All nodes follow it. */
+        /** It finds the cluster overloaded. All nodes follow it. */
         OVERLOADED,
-        /** It has just found that a dominant participant delays the others. All nodes follow it. */
+        /** It finds that a dominant participant delays the others. All nodes follow it. */
         DOMINATED;
 
         int toBit(boolean holds) {

@@ -1,5 +1,6 @@
 package io.sagaledger.server.admission;
 
+import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.replica.ShardStatus;
@@ -33,14 +34,18 @@ public final class LoadReporter {
         this.transport = transport;
     }
 
-    public void reportLoad(ClusterMap map, boolean ready, List<ShardStatus> replicas) {
+    public void reportLoad(ClusterMap map, boolean ready, Health health, List<ShardStatus> replicas) {
+        // Refusing work would not repair a degraded node, and once it has handed over its shards, commits do not wait
+        // for it.
+        boolean counted =
+                ready && (health != Health.DEGRADED || replicas.stream().anyMatch(ShardStatus::lease));
         long nowNanos = System.nanoTime();
         boolean settled = !settling.isSettling(
                 replicas.stream().mapToLong(ShardStatus::epoch).sum(),
                 compiler == null ? 0 : compiler.getTotalCompilationTime(),
                 LongStream.of(gateway.getMetrics().getDurationBucketCounts()).sum(),
                 nowNanos);
-        byte[] report = admission.updateRates(gateway.getQueues(), ready, !settled, nowNanos);
+        byte[] report = admission.updateRates(gateway.getQueues(), counted, !settled, nowNanos);
         if (report == null) {
             return;
         }

@@ -22,8 +22,9 @@ final class ShareController {
     private final DelayLimit overloadLimit = new DelayLimit(OVERLOAD_DELAY_NANOS);
     private final DelayLimit dominanceLimit = new DelayLimit(DOMINANCE_DELAY_NANOS);
     private double share = Double.POSITIVE_INFINITY;
+    private boolean overloadLimitLower;
 
-    /** Returns the flags that make the other nodes start the same limits. */
+    /** Returns the flags that make the other nodes start and keep the same limits. */
     int updateShare(ClusterLoad load, double elapsedSeconds) {
         long delayNanos = load.computeDelayNanos();
         long cpuDelayNanos = load.computeCpuDelayNanos();
@@ -31,37 +32,39 @@ final class ShareController {
                 overloadLimit.recordDelay(delayNanos, computeBurstSeconds(load, delayNanos), elapsedSeconds);
         boolean dominated = dominanceLimit.recordDelay(
                 load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
+        if (isLimited() && load.isAnyParticipantThrottled()) {
+            overloaded |= overloadLimitLower && overloadLimit.isStillNeeded(delayNanos);
+            dominated |= !overloadLimitLower && dominanceLimit.isStillNeeded(cpuDelayNanos);
+        }
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
             overloadLimit.renewLimit();
         }
         if (dominated || load.hasFlag(Flag.DOMINATED)) {
             dominanceLimit.renewLimit();
         }
-        double overloadShare = overloadLimit.updateShare(load, delayNanos);
+        double overloadShare = overloadLimit.updateShare(load, delayNanos, elapsedSeconds);
         // Far above the target, as at the start of a flood, the admitted work must drain before the others recover.
         double drainFactor = computeExcessFactor(cpuDelayNanos, DOMINANCE_DELAY_NANOS);
-        double dominanceShare =
-                Math.max(drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos), load.computeProtectedRate());
+        double dominanceShare = Math.max(
+                drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos, elapsedSeconds),
+                load.computeProtectedRate());
         share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
-        if (isLimited() && load.isAnyParticipantThrottled()) {
-            if (overloadShare < dominanceShare) {
-                overloadLimit.renewLimitIfDelayed(delayNanos);
-            } else {
-                dominanceLimit.renewLimitIfDelayed(cpuDelayNanos);
-            }
-        }
+        overloadLimitLower = overloadShare < dominanceShare;
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
     }
 
     /** Returns how long {@code delayNanos} may last before the overload limit starts. */
     private static double computeBurstSeconds(ClusterLoad load, long delayNanos) {
+        double burstSeconds = load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS;
+        // Neither a compiler nor a stall fills the links of three sites, and a long queue there ends the quorums.
+        if (load.computeLinkDelayNanos() > OVERLOAD_DELAY_NANOS) {
+            return burstSeconds;
+        }
         double excessFactor = computeExcessFactor(delayNanos, OVERLOAD_DELAY_NANOS);
         if (load.isSettling()) {
             return SettlingDetector.WARM_UP_SECONDS * excessFactor;
         }
-        return Math.max(
-                load.isRateSteady() ? STEADY_BURST_SECONDS * excessFactor : 0,
-                load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS);
+        return Math.max(load.isRateSteady() ? STEADY_BURST_SECONDS * excessFactor : 0, burstSeconds);
     }
 
     /** Returns 1 up to twice {@code targetNanos}, and falls in inverse proportion to a longer delay. */

@@ -230,6 +230,34 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void refusesOnFullLinksWhileOwnersChange() {
+        List<Client> clients = addClients(3, 900);
+        cluster.settling = true;
+        cluster.linkDelayMillis = _ -> 600;
+        cluster.runForSeconds(2);
+
+        assertThat(countRefusals(clients)).isPositive();
+    }
+
+    @Test
+    void keepsTheGoodputOfAnOverloadWhileStallsDelayTheWorkers() {
+        cluster.capacityPerSecond = STEADY_RATE_PER_SECOND;
+        addClients(10, 2 * STEADY_RATE_PER_SECOND);
+        cluster.runForSeconds(10);
+        double servedCount = 0;
+        for (int stall = 0; stall < 10; stall++) {
+            cluster.extraWorkerDelayMillis = _ -> 300;
+            cluster.runForSeconds(1);
+            servedCount += cluster.servedCount;
+            cluster.extraWorkerDelayMillis = _ -> 0;
+            cluster.runForSeconds(2);
+            servedCount += cluster.servedCount;
+        }
+
+        assertThat(servedCount).isGreaterThan(0.9 * 30 * cluster.capacityPerSecond);
+    }
+
+    @Test
     void followsACapacityThatFallsAndReturns() {
         addClients(16, CAPACITY_PER_SECOND * 8 / 10);
         cluster.runForSeconds(5);
