@@ -89,6 +89,10 @@ The goal of 20 ms above `bench` was missed. The median second has a p99 of 365 t
 collections of the default collector pause the client for 15 to 100 ms on two cores, which is the likely cause. At 30,000/s with more
 cores the p99 was 359 ms, and at 1,000/s it was 330 ms.
 
+A later profile used a mock node without TLS and 27,000 unfinished transfers, because the host was too busy to measure latency. A transfer took 13 to 17 µs and allocated 4.5 kB. Parsing
+results was 70% of the Java samples, and half of their fields are steps. A young collection took 20 to 120 ms of CPU time, or 30 to 50 ms with a fixed heap. ZGC paused for at most 2 ms, and took 16 to 19 µs
+per transfer. `bench` runs with ZGC and `bench-client` does not, so their difference includes the collector's. An unfinished operation now has two objects fewer, whose effect was not measured.
+
 - `listEvents` read the rest of the stream to keep its connection, so paging through 2 M events did not finish in 40 s. It now cancels a
   long rest, and reads 160,000 to 188,000 events/s. Our first version of that read from a body that Jackson had closed. Every batch then
   marked its node as failed, with all results correct; only the node's own histogram showed that 58% of the transfers went elsewhere.

@@ -2,7 +2,7 @@
 
 ## Method
 
-There were three reviews, and a [fourth of release 0.3.0](#review-of-030). The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
+There were three reviews, and a [fourth](#review-of-030) and [fifth](#second-review-of-030) of release 0.3.0. The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
 configuration, restore, approval and transport code. It also searched for repeated code, unreferenced members, and names in the manual
 that the code lacks. It did not reread the consensus algorithm, the WAL or the key index, and it measured no speed.
 The second read all of `consensus`, `storage`, `shard`, `saga`, `ledger`, `placement`, `server` and `gateway`, most of `transport`, and the
@@ -188,13 +188,8 @@ admission, storage, the archive, backup or the coordinator of groups.
 | A 65th `Field` would silently share the bit of the first, and there are 51 | The class refuses to load |
 | The example definition in `CONTRIBUTING.md` skipped the receiving bank's approval, and its step missed the legs of groups | Corrected |
 
-The detector reported 568 pairs. Most of the first 170 are operation specs, picocli options and lists of fields. These findings remain:
-
-- `PaymentMachine` tests three times whether a write is a `FencedWrite`, because updates and transfers have separate key lookups. One interface for both would be better.
-- `OperationExecutor` knows about `CreateTransfer` twice, and `BackendClient` about `ExportHistory`. Their specs should declare that.
-- `GroupCall` still collects parallel responses itself, twice.
-- `Node` and `ShardReplica` have over 500 lines of wiring. `SagaTable` also writes its snapshots, and `NodeMetrics` also builds Prometheus samples.
-- These repetitions are intended: the decoders of released levels must not follow the current ones, and the example endpoint has its own time parser so that it can be copied.
+The detector reported 568 pairs. Most of the first 170 are operation specs, picocli options and lists of fields. The [next review](#second-review-of-030) has what remains.
+These repetitions are intended: the decoders of released levels must not follow the current ones, and the example endpoint has its own time parser so that it can be copied.
 
 ### A new stored field
 
@@ -211,3 +206,41 @@ The exports were the same after the history had moved to an archive, and that of
 
 The upgrade steps lacked short pages of entries, the approval metrics' new label, the stricter exit code of `cluster status`, two constructors of the Java client, and
 that users of 0.1.0 also need the steps of 0.2.0.
+
+## Second review of 0.3.0
+
+Another model that had not written the code reread the manual's pages on guarantees, the API, accounts, approvals, groups, admission, configuration, scaling, the network and the
+Java client. It only searched the other pages for defaults.
+
+| Area | Read | Not read |
+|---|---|---|
+| Groups, quotas, capacity, cuts | Nearly all | `GroupWindow`, `ResolveLegPayeeStep`, `CutAdvancer` |
+| Admission | The controller, the queues and the write window | Load reports and their meters |
+| Consensus | Roles, elections, replication, commits, leases, read barriers and links | Recovery, generations, the clock, degradation, the log and its replay |
+| Transport | Both ends of a session, the congestion window, the cipher and `OutboundLink` | Parity, the choice of carrier, handshakes and TLS |
+| Storage | The WAL, checkpoint files, `FileShardStore`, and the history's log and expiry | The key index, blocks, snapshot copies, the archive and backup |
+
+It found no safety bug in the consensus, transport and storage code that it read.
+
+| Limit that contradicted a promise | Result |
+|---|---|
+| One participant could halve the free heap three times | [Fixed](capacity.md#one-share-for-all-tables). Quotas and id ranges stay unset, for the reasons given there. |
+| Snapshots were outside the memory plan | [Fixed](memory-plan.md#the-pages-of-snapshots), but not tried on a full node |
+| A group's legs exceeded `open_sagas` | [Fixed](quota-denials.md#the-legs-of-a-group) |
+| Another bank's groups slowed multi-account reads | [Fixed](transfer-groups.md#cuts) |
+| A forced recovery lost a `credited` notice, or left a group partly paid | [The notice is repeated](transfer-groups.md#forced-recovery) if its transfer survives. The group is not repaired. |
+| One bank's flood fills the links | [Reduced](fair-admission.md#a-flood-on-full-links), and still a limit |
+
+| Finding | Change |
+|---|---|
+| `Node` wired everything in 560 lines | `NodeContext`, `NodeResources`, `NodeReplicas`, `NodeMonitoring` and `NodeApi`. The split at first registered the API threads with a watchdog that was already polling, which could halt a starting node. |
+| `PaymentMachine` tested for `FencedWrite` three times | `KeyScope` |
+| The gateway tested for `CreateTransfer`, `CreateTransferGroup` and `ExportHistory` | Requests declare those properties. `PayeeLookup` still names the request that it changes. |
+| `SagaTable` also counted each participant's usage; `GroupQueries` also captured cuts | `SagaUsage`; `BranchCaptures` |
+| In consensus, `generation` also meant a leader's count of rewinds | `rewindCount` |
+
+A search of the sources for unreferenced names found only accessors that tests use, and none of the classes that the redesign replaced. These findings remain:
+
+- `ShardReplica` has 500 lines. Its message switch and its snapshot installation each need most of its components, so a split would only pass them on.
+- `SagaTable` also writes its snapshots, `NodeMetrics` also builds Prometheus samples, and `GroupCall` collects parallel responses itself, twice.
+- `NodeContext` and `ParticipantQueue` each name two classes.

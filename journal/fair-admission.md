@@ -68,6 +68,8 @@ A second attempt used 5 x 1 with 20 shards, links of 8 Mbit/s, and 7,500 transfe
 | Unchanged | About 50 | 63, and 1,187 of its 1,500 failed | 2,345 in 18 s |
 | The window shrinks when a link reports a backlog; not kept, because the report came up to 3 s late | About 50 | 33; 28 | 804; 8,684 in 18 s |
 | The window counts bytes (kept) | About 150 | 16; a second run did not end within 70 s | 34,949 in 12 s |
+| The same, after another flood on the same cluster | About 40 | 3.5, without a failure or a change of owner | 37,499 in 12 s |
+| The same, and a link's backlog starts the overload limit even while nodes settle; not kept | About 70 | The run did not end within 50 s | |
 
-The weight fixes a burst in `BandwidthScenarioTest`, but the real case remains open, and the host was too busy to compare these runs. Two further causes are likely. The overload limit
-waits while nodes compile or change owners, also for a link's delay. And an unused congestion window of 512 KiB can put seconds of data before the heartbeats.
+Each figure is one run. With 1,000 transfers/s of 1.4 KB at one site on links of 3 Mbit/s, the quiet bank had a p50 of 0.6 s and no failure. The weight also fixes a burst in `BandwidthScenarioTest`.
+The general case remains open. On links of 2 Mbit/s, quorums were lost before any backlog was reported, perhaps because an unused congestion window of 512 KiB puts seconds of data before the heartbeats.

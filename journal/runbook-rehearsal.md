@@ -53,7 +53,7 @@ These alerts fired: `BackupOld`, `ArchiveFailing`, `CertificateExpiring`, `Certi
 | `rebalance` then waited for that node for 14 minutes. | It warns about a destination that does not answer. |
 | The runbook added nodes to Prometheus after the rebalance, so `ShardUnowned` became pending for their shards. | The steps are reordered. |
 | `dev replace-node` chose the port of a removed node that still ran. | It skips those ports. |
-| One `participant token create`, seconds after the first start, ended with `outcome_unknown` and `InterruptedException`. | None. The client aborted the exchange, probably because the overloaded host delayed the node. |
+| One `participant token create`, seconds after the first start, ended with `outcome_unknown` and `InterruptedException`. | The client aborts such a request by an interrupt when a probe gets no answer in 1.5 s, which `FailoverTest` reproduces. The message now says so. |
 | `--base-port 0` chose ports that another cluster took at the same moment. | None |
 
 ## Resource faults, data loss and the released version

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.engine.saga.SagaUsage;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.UsageCounter;
@@ -54,6 +55,7 @@ public final class CapacityGuard {
     private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
+    private final SagaUsage sagaUsage;
     private final GroupTable groups;
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
@@ -70,6 +72,7 @@ public final class CapacityGuard {
         this.context = context;
         this.ledger = ledger;
         this.sagas = sagas;
+        sagaUsage = sagas.getUsage();
         this.groups = groups;
         this.refunds = refunds;
         this.notices = notices;
@@ -130,7 +133,7 @@ public final class CapacityGuard {
     }
 
     private Response.@Nullable Problem checkSaga(Principal principal, int participantId, long unappliedCount) {
-        UsageCounter counts = sagas.getSagaCounts();
+        UsageCounter counts = sagaUsage.getSagaCounts();
         if (!hasShare(
                 principal,
                 counts.get(participantId) + unappliedCount,
@@ -175,11 +178,12 @@ public final class CapacityGuard {
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
     private boolean hasSagaMemory(Principal principal, int participantId, long unappliedBytes) {
         long unallocatedBytes = getUnallocatedSagaBytes();
-        long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
+        long unusedRowBytes =
+                (sagas.getAllocatedCount() - sagaUsage.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
         long unusedDetailBytes =
-                sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
-        long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
-        long ownDetailBytes = sagas.getDetailBytes().get(participantId);
+                sagaUsage.getAllocatedDetailBytes() - sagaUsage.getDetailBytes().getTotal();
+        long ownRowBytes = sagaUsage.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
+        long ownDetailBytes = sagaUsage.getDetailBytes().get(participantId);
         long ownBytes = getSagaBytes(participantId) + unappliedBytes;
         long freeBytes = unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes;
         return hasShare(principal, ownBytes, freeBytes)
@@ -203,8 +207,8 @@ public final class CapacityGuard {
     }
 
     private long getSagaBytes(int participantId) {
-        return sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES
-                + sagas.getDetailBytes().get(participantId)
+        return sagaUsage.getSagaCounts().get(participantId) * SAGA_ROW_BYTES
+                + sagaUsage.getDetailBytes().get(participantId)
                 + groups.getUsedBytes().get(participantId)
                 + notices.getBytes(ApprovalRole.PAYER, participantId);
     }
@@ -290,7 +294,7 @@ public final class CapacityGuard {
 
     public long getAllocatedSagaBytes() {
         return (long) sagas.getAllocatedCount() * SAGA_ROW_BYTES
-                + sagas.getAllocatedDetailBytes()
+                + sagaUsage.getAllocatedDetailBytes()
                 + groups.getUsedBytes().getTotal()
                 + notices.getTotalBytes();
     }

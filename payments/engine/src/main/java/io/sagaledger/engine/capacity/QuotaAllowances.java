@@ -9,7 +9,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.QuotaId;
-import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.engine.saga.SagaUsage;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Quotas;
@@ -105,16 +105,20 @@ public final class QuotaAllowances {
     private final MachineContext context;
     private final ReplicatedSettings settings;
     private final Ledger ledger;
-    private final SagaTable sagas;
+    private final SagaUsage sagaUsage;
     private final GroupTable groups;
     private final Map<Long, Allowance> allowancesByKey = new TreeMap<>();
 
     public QuotaAllowances(
-            MachineContext context, ReplicatedSettings settings, Ledger ledger, SagaTable sagas, GroupTable groups) {
+            MachineContext context,
+            ReplicatedSettings settings,
+            Ledger ledger,
+            SagaUsage sagaUsage,
+            GroupTable groups) {
         this.context = context;
         this.settings = settings;
         this.ledger = ledger;
-        this.sagas = sagas;
+        this.sagaUsage = sagaUsage;
         this.groups = groups;
     }
 
@@ -198,8 +202,8 @@ public final class QuotaAllowances {
         int participantId = id.participantId();
         return id.resource() == QuotaId.Resource.ACCOUNTS
                 ? ledger.getAccountCount(participantId)
-                : sagas.getSagaCounts().get(participantId)
-                        - sagas.getLegCounts().get(participantId)
+                : sagaUsage.getSagaCounts().get(participantId)
+                        - sagaUsage.getLegCounts().get(participantId)
                         + groups.getCoordinatedLegCounts().get(participantId);
     }
 

@@ -68,7 +68,9 @@ public record ParticipantReports(MachineState state) {
     ApplyResult captureUsage(Caller caller, GetUsage query) {
         LongArrayList values = new LongArrayList();
         state.ledger.forEachAccountCount((participantId, accountCount) -> values.add(
-                participantId, accountCount, state.sagas.getSagaCounts().get(participantId)));
+                participantId,
+                accountCount,
+                state.sagas.getUsage().getSagaCounts().get(participantId)));
         return new ApplyResult.Ready(new Response.Usage(
                 addNames(state.settings.getSettings().participants().values(), values.toArray())));
     }

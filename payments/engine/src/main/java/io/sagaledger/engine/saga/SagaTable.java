@@ -13,7 +13,6 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.RefundFilter;
-import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
@@ -48,6 +47,7 @@ public final class SagaTable {
     private final RefundFilter refundFilter = new RefundFilter();
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private BlobTable details = new BlobTable();
+    private final SagaUsage usage = new SagaUsage();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
     private final DeadlineQueue deadlines = new DeadlineQueue();
     private final ActiveSagaList activeSagas = new ActiveSagaList(rows);
@@ -61,16 +61,7 @@ public final class SagaTable {
 
     private long lastSequence;
 
-    /** The most that {@code detailBytes} has been since the last compaction. Unlike the size of {@code details}, it is replicated. */
-    private long allocatedDetailBytes;
-
     private Saga reusedSaga;
-
-    /** By the payer's participant. */
-    private final UsageCounter sagaCounts = new UsageCounter();
-
-    private final UsageCounter legCounts = new UsageCounter();
-    private final UsageCounter detailBytes = new UsageCounter();
 
     /** Selects sagas by their current step and their payer, without loading them. */
     @FunctionalInterface
@@ -104,25 +95,12 @@ public final class SagaTable {
         return refundFilter;
     }
 
-    public UsageCounter getSagaCounts() {
-        return sagaCounts;
-    }
-
-    /** Returns the part of {@link #getSagaCounts} that are legs of groups. */
-    public UsageCounter getLegCounts() {
-        return legCounts;
-    }
-
-    public UsageCounter getDetailBytes() {
-        return detailBytes;
+    public SagaUsage getUsage() {
+        return usage;
     }
 
     public int getAllocatedCount() {
         return rows.getAllocatedCount();
-    }
-
-    public long getAllocatedDetailBytes() {
-        return allocatedDetailBytes;
     }
 
     public long getLastSequence() {
@@ -290,14 +268,16 @@ public final class SagaTable {
 
     /** Frees the memory that a past peak left behind. A saga keeps its slot, so the rows below an open one stay allocated. */
     public void shrinkTables() {
-        if (getSlotLimit() > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * sagaCounts.getTotal()) {
+        if (getSlotLimit()
+                > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * usage.getSagaCounts().getTotal()) {
             keyIndex.applyChanges();
             activeSagas.compactRing();
             rows.trimSlots(SagaRow::isFree);
             deadlines.trimSlots(getSlotLimit());
         }
-        if (allocatedDetailBytes > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
-            allocatedDetailBytes = detailBytes.getTotal();
+        long detailBytes = usage.getDetailBytes().getTotal();
+        if (usage.getAllocatedDetailBytes() > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes) {
+            usage.setAllocatedDetailBytes(detailBytes);
             BlobTable compacted = new BlobTable();
             for (int slot = 1; slot < getSlotLimit(); slot++) {
                 int handle = SagaRow.getDetailsHandle(rows.get(slot));
@@ -354,7 +334,7 @@ public final class SagaTable {
         SnapshotPart counters = SnapshotPart.encodeItem(writer -> {
             writer.writeVarLong(lastSequence);
             writer.writeVarLongs(stateCounts);
-            writer.writeVarLong(allocatedDetailBytes);
+            writer.writeVarLong(usage.getAllocatedDetailBytes());
         });
         return SnapshotPart.concatenateParts(
                 counters,
@@ -365,7 +345,7 @@ public final class SagaTable {
     }
 
     public void restore(ChunkReader chunks) {
-        allocatedDetailBytes = restoreCounters(chunks).readVarLong();
+        usage.setAllocatedDetailBytes(restoreCounters(chunks).readVarLong());
         rows.restore(chunks);
         details.restore(chunks);
         deadlines.restore(chunks);
@@ -380,7 +360,7 @@ public final class SagaTable {
         format.restoreRows(chunks, rows, ledger);
         BlobTable storedDetails = new BlobTable();
         storedDetails.restore(chunks);
-        allocatedDetailBytes = storedDetails.getAllocatedBytes();
+        usage.setAllocatedDetailBytes(storedDetails.getAllocatedBytes());
         format.skipKeyIndex(chunks);
         deadlines.restore(chunks);
         format.restoreActiveList(rows, activeSagas);
@@ -422,7 +402,6 @@ public final class SagaTable {
         keyIndex.add(saga.getKeyHash(), saga.slot);
         countUsage(saga, 1);
         indexParties(saga);
-        allocatedDetailBytes = Math.max(allocatedDetailBytes, detailBytes.getTotal());
     }
 
     private void storeDetails(Saga saga) {
@@ -432,21 +411,16 @@ public final class SagaTable {
     }
 
     private void replaceDetails(Saga saga, Row row) {
-        detailBytes.add(
-                saga.getPayerParticipantId(),
+        usage.addDetailBytes(
+                saga,
                 BlobTable.getStoredBytes(saga.getDetailBytes()) - BlobTable.getStoredBytes(saga.storedDetailBytes));
-        allocatedDetailBytes = Math.max(allocatedDetailBytes, detailBytes.getTotal());
         details.remove(SagaRow.getDetailsHandle(row));
         storeDetails(saga);
         TransferRow.DETAILS_HANDLE.set(row, TransferRow.DETAILS_HANDLE.get(saga.getValues()));
     }
 
     private void countUsage(Saga saga, int sign) {
-        sagaCounts.add(saga.getPayerParticipantId(), sign);
-        if (saga.getDefinition().isLeg()) {
-            legCounts.add(saga.getPayerParticipantId(), sign);
-        }
-        detailBytes.add(saga.getPayerParticipantId(), sign * BlobTable.getStoredBytes(saga.getDetailBytes()));
+        usage.countSaga(saga, sign);
         TransferId original =
                 saga.getKind() == TransferKind.REFUND ? saga.getDetails().refundOf() : null;
         if (original != null) {

@@ -104,7 +104,7 @@ public final class MachineState {
         legs = new LegTracker(context, groups, groupOutbox);
         collectedFees = new CollectedFees(context);
         capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, notices);
-        quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas, groups);
+        quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups);
         quotaPools = new QuotaPools(context, settings);
         losses = new LossTable(context, config.scratchSpace());
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
