@@ -150,4 +150,4 @@ not continue as the runbook said. After each, an export had every acknowledged t
 | 4,000/s without metadata | 2 | The links did not fill. |
 
 This is a product fault. In the third run the admission share stayed infinite at backlogs of 4 to 7 s. The cause was not established; the controller ignores nodes that are not ready,
-and soon none was.
+and soon none was. After the write window began to count sizes, that run was repeated twice: 83,094 of 219,100 transfers failed on a3b5f4f, and 103,529 of 240,234 on 49166c0.
