@@ -27,6 +27,9 @@ final class NodePool implements AutoCloseable {
     private static final double INITIAL_MEAN_NANOS = 50_000_000;
     private static final long SELECTION_INTERVAL_NANOS = 1_000_000_000;
 
+    /** A node that fails at once would otherwise count as the quickest. */
+    private static final long ARCHIVE_FAILURE_PENALTY_NANOS = 60_000_000_000L;
+
     /** A session moves only to a client that is this many times quicker, because it loses its node's read-ahead of the archive. */
     private static final int MIN_SPEEDUP = 2;
 
@@ -88,6 +91,7 @@ final class NodePool implements AutoCloseable {
                 Thread.sleep(OVERLOAD_DELAY);
             } else if (code.equals("archive_unavailable") && candidates.size() > 1) {
                 candidates.remove(member);
+                recordDuration(member, ARCHIVE_FAILURE_PENALTY_NANOS);
             } else {
                 throw new IOException(
                         Objects.requireNonNull(exception.getCause()).getMessage(), exception);
