@@ -93,3 +93,25 @@ at a load average of 30 to 75. The command is limited by its CPU time, 8 to 9 µ
 
 One node delivers at most about 320,000 transfers/s, so give the command several. During one export, the p99 of `peak` at 30,000/s rose from 387 ms to about
 400 ms, and to 465 ms in the worst second. A local read of 100 entries from the middle of an account with 295,000 takes 6 ms, like its newest page.
+
+## Exports from the archive
+
+With 4.7 M transfers in 20 shards and an encrypted SeaweedFS bucket behind a delay of 40 ms, an export ran at 51,000 rows/s. In a wall-clock profile of one node, 97% of the scan's time was
+spent in requests to the store. Every page of 1,000 rows began again with a window of 14 KiB, and so made about four requests in sequence.
+
+| Option | Decision |
+|---|---|
+| One larger window per page | Not built: still one round trip per page, so at most 25,000 rows/s per stream |
+| The command reads the archive itself | Not built: it would need the store's credentials and key, and would bypass authorization |
+| Nodes prefetch blocks of 256 KiB into a cache that outlasts a request (chosen) | It also serves event replays. The command must keep a shard at one node. |
+
+The command's CPU time, about 55 s, is now the limit, as it is for local history. Other work decided how many cores it got:
+
+| Cores | Rows/s | Runs |
+|---|---|---|
+| 6.0, with `--threads 20` | 582,000 | 1 |
+| 4.7 | 485,000 | 1 |
+| 2.6 to 3.7 | 218,000 to 346,000 | 8 |
+| 0.9 to 1.2 | 77,000 to 102,000 | 3 |
+
+The files from before and after the change had the same rows. Balances at a past time still follow each account's links, at about 5,000 rows/s.

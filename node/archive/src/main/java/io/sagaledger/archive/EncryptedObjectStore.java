@@ -7,20 +7,21 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Encrypts and authenticates the objects of another store. It reads the key file for each request, so a rotation needs no restart. */
-public final class EncryptedObjectStore implements ObjectStore {
+/**
+ * Encrypts and authenticates the objects of another store. It reads the key file for each request, so a rotation needs no restart.
+ * A listing has the sizes of the stored objects, because it does not show which are encrypted.
+ */
+public final class EncryptedObjectStore extends ForwardingObjectStore {
     /** Exceeds every object, and leaves room for the conversion to a stored offset. */
     private static final long MAX_OFFSET = 1L << 50;
 
-    private final ObjectStore store;
     private final Path keyFile;
 
     public EncryptedObjectStore(ObjectStore store, Path keyFile) {
-        this.store = store;
+        super(store);
         this.keyFile = keyFile;
     }
 
@@ -114,12 +115,6 @@ public final class EncryptedObjectStore implements ObjectStore {
         return BlockCipher.findKeyId(store.readRange(key, 0, BlockCipher.HEADER_BYTES));
     }
 
-    /** Sizes are those of the stored objects, because a listing does not show which are encrypted. */
-    @Override
-    public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
-        return store.listObjects(prefix, afterKey, limit);
-    }
-
     /** Rewrites a listed object unless it already has the first key of the file, and returns whether it did. */
     public boolean reencryptObject(ObjectSummary object) throws IOException {
         Optional<Integer> keyId = findKeyId(object.key());
@@ -131,21 +126,6 @@ public final class EncryptedObjectStore implements ObjectStore {
                 keyId.isEmpty() ? object.size() : BlockCipher.computeContentSize(object.size()),
                 () -> openObject(object.key()));
         return true;
-    }
-
-    @Override
-    public void deleteObject(String key) throws IOException {
-        store.deleteObject(key);
-    }
-
-    @Override
-    public String formatUrl(String key) {
-        return store.formatUrl(key);
-    }
-
-    @Override
-    public void close() throws IOException {
-        store.close();
     }
 
     private static final class EncryptingStream extends BlockInputStream {

@@ -1,9 +1,9 @@
 package io.sagaledger.storage.archive;
 
+import io.sagaledger.archive.ForwardingObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  * A node's store, which derives the node's {@link ArchiveAccess} from failed uploads and from a periodic probe. The probe reads the other
  * nodes' markers, which proves that they use the same store and keys, and rewrites this node's. Thread-safe.
  */
-public final class MonitoredStore implements ObjectStore {
+public final class MonitoredStore extends ForwardingObjectStore {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final long PROBE_LIFETIME_NANOS = 2 * PROBE_INTERVAL_NANOS;
@@ -25,7 +25,6 @@ public final class MonitoredStore implements ObjectStore {
     /** Long, because a probe can succeed on a path that fails every large upload. */
     private static final long FAILURE_LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
 
-    private final ObjectStore store;
     private final String markerPrefix;
     private final int node;
     private final Executor executor;
@@ -48,7 +47,7 @@ public final class MonitoredStore implements ObjectStore {
             Executor executor,
             LongSupplier monotonicNanos,
             Consumer<String> warningSink) {
-        this.store = store;
+        super(store);
         markerPrefix = NodeArchive.formatMarkerPrefix(clusterId);
         this.node = node;
         this.executor = executor;
@@ -147,30 +146,5 @@ public final class MonitoredStore implements ObjectStore {
             recordFailure(error);
             throw error;
         }
-    }
-
-    @Override
-    public InputStream openRange(String key, long offset, long length) throws IOException {
-        return store.openRange(key, offset, length);
-    }
-
-    @Override
-    public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
-        return store.listObjects(prefix, afterKey, limit);
-    }
-
-    @Override
-    public void deleteObject(String key) throws IOException {
-        store.deleteObject(key);
-    }
-
-    @Override
-    public String formatUrl(String key) {
-        return store.formatUrl(key);
-    }
-
-    @Override
-    public void close() throws IOException {
-        store.close();
     }
 }

@@ -4,7 +4,8 @@ import io.sagaledger.replica.cut.BackupPosition;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Identifies a base: a shard's checkpoint and history after the entry {@code index}. It can restore the cuts above {@code cutNumber}.
+/**
+ * Identifies a base: a shard's checkpoint and history after the entry {@code index}. It can restore the cuts above {@code cutNumber}.
  *
  * @param uploadId random, because two uploads at one index can have different bytes and must not replace each other's parts
  */
