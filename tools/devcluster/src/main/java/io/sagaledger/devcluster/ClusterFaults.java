@@ -52,7 +52,7 @@ public final class ClusterFaults {
     }
 
     public void pauseNodes(List<String> targets) throws IOException, InterruptedException {
-        JavaProcesses.sendSignal("STOP", cluster.findProcesses(targets));
+        JavaProcesses.pauseProcesses(cluster.findProcesses(targets));
     }
 
     public void resumeNodes(List<String> targets) throws IOException, InterruptedException {

@@ -117,6 +117,26 @@ final class JavaProcesses {
         }
     }
 
+    /** Sends SIGSTOP. On Linux it also waits until each process has stopped, because its threads run on until one of them gets the signal. */
+    static void pauseProcesses(List<ProcessHandle> processes) throws IOException, InterruptedException {
+        sendSignal("STOP", processes);
+        for (ProcessHandle process : processes) {
+            while (isRunnable(process)) {
+                Thread.sleep(1);
+            }
+        }
+    }
+
+    private static boolean isRunnable(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+                    .anyMatch(line -> line.matches("State:\\s+[RS] .*"));
+        } catch (IOException _) {
+            // The process has exited, or the system has no /proc.
+            return false;
+        }
+    }
+
     /** Kills the processes and waits until they have released their files and ports. */
     static void killProcesses(List<ProcessHandle> processes) throws InterruptedException {
         processes.forEach(ProcessHandle::destroyForcibly);
