@@ -131,6 +131,7 @@ public final class Stubs {
             }
             case "isCheckpointDamaged", "isBacklogged" -> false;
             case "getNextOffset", "prefetchKeys" -> 1L;
+            case "getArchiveAccess" -> ArchiveAccess.NONE;
             default -> null;
         });
     }
