@@ -133,3 +133,20 @@ The same run on `f675cb7`, with 40 M accounts, had no miss. The generators' medi
 at 0.1% and 477 to 543 ms at 1%. Site s2 was then killed: no miss, 12 owner changes, a slowest transfer of 1.57 s, and 544 to 603 ms afterwards.
 After a power loss of the other twelve machines, the audit answered 29.4 s after their restart, with cold page caches. The first restart
 failed because the configuration had been copied without a sync.
+
+## A collapse on full links
+
+A rehearsal of the runbook limited all links of 5 x 1 nodes to 3 or 4 Mbit/s, under 1,000 transfers/s with 1.9 kB of incompressible metadata from the Java client, which retries.
+Payments stopped until the limit was lifted. Each row is one run of about 45 s at 3 Mbit/s on a busy host, and includes the rows above it.
+
+| Change | Transfers finished |
+|---|---|
+| None | None after 20 s |
+| The write window counts a write's size | The same |
+| Load reports no longer queue behind entries, where they arrived too late to count. The limit starts at once on full links. | The same |
+| The flight stops growing at the first packet that met a long queue. No call is routed to another site over a link with a round trip above 1 s. | Up to 550/s and 230/s in two runs, and almost none after 40 s |
+| The window's minimum yields above a latency of 1 s | 140 to 630/s throughout, with 32 lost ownerships |
+
+The minimum of 384 writes per replica was the main cause: by calculation, all replicas together could queue 3 s of such a link. In the simulated session, stopping the flight's growth
+cut the longest queue in front of a heartbeat from 471 to 1,595 ms to 263 to 611 ms. That still exceeds a lease on the longest link, so owners can change.
+The admission limit also lapses at times, probably because a backlog towards a follower that catches up is not counted.

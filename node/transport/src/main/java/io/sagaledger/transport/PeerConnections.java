@@ -42,7 +42,7 @@ final class PeerConnections {
 
     /** Returns false if {@code frame} was dropped. Thread-safe. */
     boolean enqueueFrame(OutboundFrame frame) {
-        if (frame.lane() != Lane.HEARTBEAT) {
+        if (frame.lane().getConnectionType() != ConnectionType.HEARTBEAT) {
             return getLink(frame.lane().getConnectionType()).enqueueFrame(frame);
         }
         try {

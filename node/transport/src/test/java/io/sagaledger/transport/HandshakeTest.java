@@ -30,6 +30,6 @@ class HandshakeTest {
                 .isEqualTo("03000000016301730102030000000104" + "00".repeat(4_080));
         assertThat(Lane.values())
                 .extracting(lane -> lane + "=" + lane.getCode())
-                .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4");
+                .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4", "LOAD_REPORT=5");
     }
 }

@@ -149,8 +149,8 @@ class PeerTransportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deliversHeartbeatsWithAndWithoutDatagrams(boolean dialerHasUdpSocket) throws Exception {
+    @CsvSource({"false, HEARTBEAT", "true, HEARTBEAT", "false, LOAD_REPORT", "true, LOAD_REPORT"})
+    void deliversUnqueuedLanesWithAndWithoutDatagrams(boolean dialerHasUdpSocket, Lane lane) throws Exception {
         CertificateAuthority authority = new CertificateAuthority("test");
         PeerTransport dialer = createTransport(createConfig(DIALER, createTls(authority, "node1")));
         if (dialerHasUdpSocket) {
@@ -161,10 +161,10 @@ class PeerTransportTest {
                 && dialer.getMetrics().datagramBlockedPeerCount() == (dialerHasUdpSocket ? 0 : 1));
 
         for (byte[] payload : List.of(PAYLOAD, new byte[5_000])) {
-            dialer.sendFrame(ACCEPTOR, Lane.HEARTBEAT, 0, payload);
+            dialer.sendFrame(ACCEPTOR, lane, 0, payload);
 
             Delivery delivery = deliveries.take();
-            assertThat(delivery.lane()).isEqualTo(Lane.HEARTBEAT);
+            assertThat(delivery.lane()).isEqualTo(lane);
             assertThat(delivery.payload()).isEqualTo(payload);
         }
     }

@@ -11,14 +11,23 @@ final class WriteWindow {
     /** Above the first commit of a healthy cluster with one site down, and below the timeouts that a backlog would trigger. */
     private static final long TARGET_LATENCY_NANOS = 500_000_000;
 
+    private static final int MAX_GUARANTEE_DIVISOR = 32;
+
     /** Keeps the share of a distant site, and the throughput on slow disks, where a smaller window would not lower the latency. */
     private final double minSize;
+
+    /**
+     * At most {@code minSize}. It is a second window with twice the target, because the minimum windows of all replicas together can hold
+     * many seconds of a link's bandwidth.
+     */
+    private double guaranteedSize;
 
     private double size;
     private int usedWeight;
 
     WriteWindow(long minSize) {
         this.minSize = (double) minSize;
+        guaranteedSize = this.minSize;
         size = this.minSize;
     }
 
@@ -54,7 +63,9 @@ final class WriteWindow {
      */
     void recordLatency(long latencyNanos, int weight, long demand) {
         // After one round trip the window has the size at which the observed throughput would take the target latency.
-        double change = (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos) - 1;
-        size = Math.clamp(size + weight * change, minSize, minSize + 2.0 * demand);
+        double ratio = (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos);
+        guaranteedSize = Math.clamp(
+                guaranteedSize + weight * (2 * ratio - 1), Math.ceil(minSize / MAX_GUARANTEE_DIVISOR), minSize);
+        size = Math.clamp(size + weight * (ratio - 1), guaranteedSize, minSize + 2.0 * demand);
     }
 }

@@ -79,7 +79,8 @@ public final class Router {
             return;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!link.isTimely()) {
+        if (!link.isTimely() || link.isBacklogged()) {
+            link.pingIfDue();
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }

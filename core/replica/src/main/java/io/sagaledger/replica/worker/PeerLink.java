@@ -2,6 +2,7 @@ package io.sagaledger.replica.worker;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.LittleEndian;
+import io.sagaledger.consensus.NodeIds;
 
 /**
  * The frames between this worker and one other. Batches outgoing messages and detects loss, so that a call that waits 25 s for its
@@ -12,6 +13,7 @@ public final class PeerLink {
     private static final long RESPONSE_TIMEOUT_NANOS = 800_000_000;
     private static final long MAX_ROUND_TRIP_NANOS = 10_000_000_000L;
 
+    private static final long BACKLOG_ROUND_TRIP_NANOS = 1_000_000_000L;
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
@@ -70,6 +72,12 @@ public final class PeerLink {
     /** Like {@link #isResponsive}, and the responses are recent. On a very slow link, those to old pings keep arriving. */
     public boolean isTimely() {
         return isResponsive() && !delayed;
+    }
+
+    /** Returns whether frames to another site wait so long that further requests would only make the sent ones time out. */
+    public boolean isBacklogged() {
+        return timedPingCount > BACKLOG_ROUND_TRIP_NANOS / PING_INTERVAL_NANOS
+                && NodeIds.getSite(node) != context.getSite();
     }
 
     /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */

@@ -31,9 +31,18 @@ class WriteWindowTest {
     }
 
     @Test
-    void staysOpenAtAnyLatency() {
-        sendWindows(1);
+    void holdsOneSecondOfACapacityBelowItsMinimum() {
+        sendWindows(100);
 
+        assertThat(window.getSize()).isBetween(90, 110);
+    }
+
+    @Test
+    void staysOpenAtAnyLatencyAndRegainsItsMinimum() {
+        sendWindows(1);
+        assertThat(window.getSize()).isEqualTo(12);
+
+        sendWindows(500);
         assertThat(window.getSize()).isEqualTo(384);
     }
 

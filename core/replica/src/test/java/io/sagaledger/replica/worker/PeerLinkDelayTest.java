@@ -46,6 +46,20 @@ class PeerLinkDelayTest {
         assertThat(link.isTimely()).isTrue();
     }
 
+    @Test
+    void isBackloggedFromOneSecondWithoutAResponseUntilTheResponse() {
+        while (pingCount < 10) {
+            sendPing();
+        }
+        assertThat(link.isBacklogged()).isFalse();
+
+        sendPing();
+        assertThat(link.isBacklogged()).isTrue();
+
+        link.onPong(0, pingCount);
+        assertThat(link.isBacklogged()).isFalse();
+    }
+
     private void sendPing() {
         nowNanos += PING_INTERVAL_NANOS;
         context.readClock();

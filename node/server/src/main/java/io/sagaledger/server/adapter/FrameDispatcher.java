@@ -1,7 +1,6 @@
 package io.sagaledger.server.adapter;
 
 import io.sagaledger.server.admission.AdmissionController;
-import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
@@ -57,10 +56,9 @@ public final class FrameDispatcher implements FrameReceiver {
                     queueFrame(threads.workers.get(worker), payload, host -> host.onFrame(sourceNode, payload));
                 }
             }
+            case LOAD_REPORT -> admission.recordReport(sourceNode, payload, System.nanoTime());
             case CONSOLE -> {
-                if (worker == LoadReporter.REPORT_WORKER) {
-                    admission.recordReport(sourceNode, payload, System.nanoTime());
-                } else if (worker == RequestReporter.REPORT_WORKER) {
+                if (worker == RequestReporter.REPORT_WORKER) {
                     requestWindow.queueReport(payload);
                 } else {
                     latencies.onFrame(sourceNode, payload);

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class LoadReporter {
     public static final Duration INTERVAL = Duration.ofMillis(50);
 
-    /** The worker address that marks a frame on {@link Lane#CONSOLE} as a load report. */
-    public static final int REPORT_WORKER = 1;
-
     private final int localNode;
     private final AdmissionController admission;
     private final Gateway gateway;
@@ -51,7 +48,7 @@ public final class LoadReporter {
         }
         for (int node : map.nodes()) {
             if (node != localNode) {
-                transport.sendFrame(node, Lane.CONSOLE, REPORT_WORKER, report);
+                transport.sendFrame(node, Lane.LOAD_REPORT, 0, report);
             }
         }
     }

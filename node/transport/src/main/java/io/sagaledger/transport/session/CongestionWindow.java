@@ -56,6 +56,10 @@ final class CongestionWindow {
     private final QueueDelayEstimator delays = new QueueDelayEstimator();
     private final RouteDelayDetector routeDelays = new RouteDelayDetector(delays);
     private double windowBytes = INITIAL_BYTES;
+    /** While the latest packet met a long queue, the flight may not grow beyond this, because two rounds can add a second to the queue. */
+    private long queuedFlightBytes = MAX_BYTES;
+
+    private long lastFlightBytes;
     private double peakBytesPerNano;
     private Round round;
     private Round previousRound;
@@ -81,7 +85,7 @@ final class CongestionWindow {
     }
 
     long getBytes() {
-        return (long) windowBytes;
+        return Math.min((long) windowBytes, queuedFlightBytes);
     }
 
     boolean isLinkFull(long nowNanos) {
@@ -97,6 +101,7 @@ final class CongestionWindow {
     }
 
     void recordFlight(long flightBytes) {
+        lastFlightBytes = flightBytes;
         round.peakFlightBytes = Math.max(round.peakFlightBytes, flightBytes);
     }
 
@@ -114,8 +119,11 @@ final class CongestionWindow {
     void recordDelivery(long byteCount, long rttNanos, long transitNanos, boolean retransmitting, long nowNanos) {
         round.deliveredBytes += byteCount;
         round.rttNanos = Math.min(round.rttNanos, rttNanos);
-        round.queueDelayNanos =
-                Math.min(round.queueDelayNanos, retransmitting ? 0 : delays.recordSample(rttNanos, transitNanos));
+        long queueDelayNanos = retransmitting ? 0 : delays.recordSample(rttNanos, transitNanos);
+        round.queueDelayNanos = Math.min(round.queueDelayNanos, queueDelayNanos);
+        queuedFlightBytes = queueDelayNanos > MAX_QUEUE_DELAY_NANOS
+                ? Math.clamp(lastFlightBytes, MIN_BYTES, queuedFlightBytes)
+                : MAX_BYTES;
         if (nowNanos - round.startNanos >= Math.max(delays.getBaseRttNanos(), MIN_ROUND_NANOS)) {
             adjustWindow(nowNanos);
             routeDelays.recordRound(round.queueDelayNanos, round.rttNanos, nowNanos);
@@ -153,7 +161,7 @@ final class CongestionWindow {
     private void drainQueue(long queueDelayNanos, double bytesPerNano, long nowNanos) {
         if (queueStartBytesPerNano == 0) {
             queueStartBytesPerNano = bytesPerNano;
-        } else if (bytesPerNano < queueStartBytesPerNano / 2 || getBytes() == MIN_BYTES) {
+        } else if (bytesPerNano < queueStartBytesPerNano / 2 || (long) windowBytes == MIN_BYTES) {
             // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
             delays.acceptDelay(queueDelayNanos, round.rttNanos);
             round.queueDelayNanos = 0;

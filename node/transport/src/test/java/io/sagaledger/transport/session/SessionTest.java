@@ -141,6 +141,20 @@ class SessionTest {
         assertThat(getLatencyMillis(HEARTBEAT_LANE, 1)).isLessThan(oneWayMillis + 150);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 400000", "80, 400000", "20, 270000", "40, 270000"})
+    void keepsQueueShortWhenBandwidthFallsAtOnce(long oneWayMillis, long bytesPerSecond) {
+        session.oneWayNanos = oneWayMillis * MILLISECOND;
+        runLoad(5_000);
+        session.deliveries.clear();
+        session.bytesPerSecond = bytesPerSecond;
+
+        runLoad(10_000);
+
+        // A longer delay would end the leases.
+        assertThat(getLatencyMillis(HEARTBEAT_LANE, 1)).isLessThan(465);
+    }
+
     @Test
     void usesMostOfBottleneckThatDropsInsteadOfQueuing() {
         session.maxQueueNanos = 5 * MILLISECOND;
