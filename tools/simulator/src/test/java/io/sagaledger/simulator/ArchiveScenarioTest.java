@@ -72,9 +72,11 @@ class ArchiveScenarioTest {
         assertThat(scenario.awaitError(scenario.submitRequest("s5n1", new GetTransfer(lost.id(), true))))
                 .isEqualTo(ErrorCode.TRANSFER_NOT_FOUND);
         GetTransfer read = new GetTransfer(replacements.getFirst().id(), true);
-        assertThat(scenario.executeTransfer("s5n1", read)).isEqualTo(replacements.getFirst());
-        new HistoryChecker(scenario.cluster, scenario.client).checkLosses();
+        // Only the archive has the record. A successful read would put it in the node's cache.
         scenario.cluster.getArchive().setOutage(() -> true);
         assertThat(scenario.awaitError(scenario.submitRequest("s5n1", read))).isEqualTo(ErrorCode.ARCHIVE_UNAVAILABLE);
+        ArchiveOutages.stopOutages(scenario.cluster);
+        assertThat(scenario.executeTransfer("s5n1", read)).isEqualTo(replacements.getFirst());
+        new HistoryChecker(scenario.cluster, scenario.client).checkLosses();
     }
 }
