@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -99,10 +100,15 @@ public final class WriteForwarder {
     /** Control writes come from the operator or the cluster, and do not wait for the window. */
     public void submitWrite(Principal principal, MachineRequest write, Consumer<Reply> callback) {
         var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
-        if (write.getWorkClass() != WorkClass.CONTROL_WRITE && (waitingWrites.size() > 0 || isWindowFull())) {
-            waitingWrites.addOrRefuse(pending, context.getNowNanos());
-        } else {
+        if (write.getWorkClass() == WorkClass.CONTROL_WRITE || (waitingWrites.size() == 0 && !isWindowFull())) {
             forwardWrite(pending);
+        } else if (replica.getGroupStatus().health() == Health.DEGRADED && !replica.isOwner()) {
+            // This node's own delay fills the window, so the next site has capacity. The owner always queues, because
+            // all
+            // nodes can be degraded at once.
+            callback.accept(Reply.Failed.NOT_SERVING);
+        } else {
+            waitingWrites.addOrRefuse(pending, context.getNowNanos());
         }
     }
 
