@@ -197,6 +197,23 @@ class RoutingScenarioTest {
     }
 
     @Test
+    void routesAroundADegradedReplicaBeforeItStallsAgain() {
+        SimulatedNode replica = scenario.getNode("s3n1");
+        replica.pauseProcess();
+        scenario.runFor(SECOND);
+        replica.resumeProcess();
+        scenario.runFor(2 * SECOND);
+        scenario.getBalance("s3n2", payer);
+        scenario.runFor(SECOND);
+        replica.pauseProcess();
+
+        Operation read = scenario.submitRequest("s3n2", new GetAccount(payer, true));
+        scenario.runFor(SECOND / 2);
+
+        assertThat(read.isDone()).isTrue();
+    }
+
+    @Test
     void relaysAroundADegradedSourceBeforeItStallsAgain() {
         SimulatedNode source = scenario.getNode("s1n1");
         source.pauseProcess();

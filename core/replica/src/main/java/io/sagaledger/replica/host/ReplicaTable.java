@@ -1,5 +1,6 @@
 package io.sagaledger.replica.host;
 
+import io.sagaledger.consensus.Health;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.LocalReplicas;
 import io.sagaledger.replica.routing.Reply;
@@ -76,5 +77,15 @@ final class ReplicaTable implements LocalReplicas {
             cutOff |= !movingShards.get(replica.getShard());
         }
         return !cutOff;
+    }
+
+    @Override
+    public boolean isDegraded() {
+        for (ShardReplica replica : replicas) {
+            if (replica.getGroupStatus().health().compareTo(Health.DEGRADED) < 0) {
+                return false;
+            }
+        }
+        return !replicas.isEmpty();
     }
 }

@@ -176,8 +176,10 @@ public final class ShardHost implements ConsensusListener {
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
         switch (type) {
-            case PING -> link.onPing();
-            case PONG -> link.onPong(message.readVarLong(), message.readVarLong());
+            case PING -> link.onPing(replicas.isDegraded());
+            case PONG ->
+                link.onPong(
+                        message.readVarLong(), message.readVarLong(), message.hasRemaining() && message.readBoolean());
             case CALL -> router.onCall(link, shard, message);
             case REPLY -> router.onReply(link, message);
             default -> {

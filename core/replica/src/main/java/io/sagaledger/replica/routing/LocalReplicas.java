@@ -9,4 +9,7 @@ public interface LocalReplicas {
 
     /** Returns false if this node knows that it is cut off from the majority. */
     boolean hasQuorum();
+
+    /** Returns whether the worker has replicas, and each of them is degraded or in a worse state. */
+    boolean isDegraded();
 }

@@ -151,14 +151,12 @@ public final class Router {
             routed.accept(NO_QUORUM);
             return;
         }
-        for (int site : sitesByDistance) {
-            if ((routed.triedSiteMask & (1 << site)) == 0
-                    && context.getNowNanos() >= backoffUntilNanos[routed.shard][site]) {
-                routed.site = site;
-                routed.triedSiteMask |= 1 << site;
-                callNode(context.getTopology().getNode(routed.shard, site), routed.shard, routed.call, routed);
-                return;
-            }
+        int site = selectSite(routed);
+        if (site != NodeIds.NONE) {
+            routed.site = site;
+            routed.triedSiteMask |= 1 << site;
+            callNode(context.getTopology().getNode(routed.shard, site), routed.shard, routed.call, routed);
+            return;
         }
         // The deadline applies only between rounds, because one partly connected replica can use all of the time.
         if (context.getNowNanos() > routed.deadlineNanos) {
@@ -168,6 +166,30 @@ public final class Router {
         routed.triedSiteMask = 0;
         retries.add(routed);
         routed.startFailoverTimeout();
+    }
+
+    /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Degraded nodes come last. */
+    private int selectSite(RoutedCall routed) {
+        int degradedSite = NodeIds.NONE;
+        for (int site : sitesByDistance) {
+            if ((routed.triedSiteMask & (1 << site)) == 0
+                    && context.getNowNanos() >= backoffUntilNanos[routed.shard][site]) {
+                if (!shouldAvoidSite(routed, site)) {
+                    return site;
+                }
+                degradedSite = degradedSite == NodeIds.NONE ? site : degradedSite;
+            }
+        }
+        return degradedSite;
+    }
+
+    /** If this node is degraded too, the cause is probably the links to the other sites. */
+    private boolean shouldAvoidSite(RoutedCall routed, int site) {
+        int node = context.getTopology().getNode(routed.shard, site);
+        return node != context.getConfig().node()
+                && context.getLinkToReplica(node, routed.shard).isPeerDegraded()
+                && !routed.call.isLocalRead()
+                && !replicas.isDegraded();
     }
 
     /** A call across its attempts. */

@@ -48,6 +48,7 @@ public final class PeerLink {
 
     private int timedPingCount;
     private boolean delayed;
+    private boolean peerDegraded;
 
     PeerLink(HostContext context, int node, int worker) {
         this.context = context;
@@ -78,6 +79,11 @@ public final class PeerLink {
     public boolean isBacklogged() {
         return timedPingCount > BACKLOG_ROUND_TRIP_NANOS / PING_INTERVAL_NANOS
                 && NodeIds.getSite(node) != context.getSite();
+    }
+
+    /** Returns whether the peer's latest response to a ping said that its node is degraded. */
+    public boolean isPeerDegraded() {
+        return peerDegraded;
     }
 
     /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
@@ -154,13 +160,17 @@ public final class PeerLink {
         return true;
     }
 
-    public void onPing() {
+    public void onPing(boolean degraded) {
         ByteWriter pong = beginMessage(MessageType.PONG, 0);
         pong.writeVarLong(lastLostFrameNumber);
         pong.writeVarLong(highestFrameNumber);
+        if (degraded) {
+            pong.writeBoolean(true);
+        }
     }
 
-    public void onPong(long lostFrameNumber, long receivedFrameNumber) {
+    public void onPong(long lostFrameNumber, long receivedFrameNumber, boolean degraded) {
+        peerDegraded = degraded;
         confirmedFrameNumber = receivedFrameNumber;
         if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
             // Pings that got no response at all measure an outage, which has ended.
@@ -210,7 +220,7 @@ public final class PeerLink {
             lastLostFrameNumber = lastMissingFrameNumber;
             interruptionCount++;
         }
-        if (!isTimely() || !isFrameConfirmed(awaitedFrameNumber)) {
+        if (!isTimely() || peerDegraded || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();
         }
     }

@@ -33,10 +33,10 @@ class ResendGuardTest {
 
         for (int tick = 0; tick < 30; tick++) {
             runTick();
-            link.onPong(0, 1);
+            link.onPong(0, 1, false);
             assertThat(guard.isResendInFlight(link)).isTrue();
         }
-        link.onPong(0, 2);
+        link.onPong(0, 2, false);
 
         assertThat(guard.isResendInFlight(link)).isFalse();
         assertThat(sentFrames).as("two messages and one ping per tick").hasSize(32);

@@ -22,14 +22,14 @@ class PeerLinkDelayTest {
     void isNotTimelyWhileOnlyOldPingsAreAnswered() {
         while (pingCount < 200) {
             sendPing();
-            link.onPong(0, pingCount / 4);
+            link.onPong(0, pingCount / 4, false);
         }
         assertThat(link.isResponsive()).isTrue();
         assertThat(link.isTimely()).isFalse();
 
-        link.onPong(0, pingCount);
+        link.onPong(0, pingCount, false);
         sendPing();
-        link.onPong(0, pingCount);
+        link.onPong(0, pingCount, false);
 
         assertThat(link.isTimely()).isTrue();
     }
@@ -41,7 +41,7 @@ class PeerLinkDelayTest {
         }
         assertThat(link.isTimely()).isFalse();
 
-        link.onPong(0, pingCount);
+        link.onPong(0, pingCount, false);
 
         assertThat(link.isTimely()).isTrue();
     }
@@ -56,7 +56,7 @@ class PeerLinkDelayTest {
         sendPing();
         assertThat(link.isBacklogged()).isTrue();
 
-        link.onPong(0, pingCount);
+        link.onPong(0, pingCount, false);
         assertThat(link.isBacklogged()).isFalse();
     }
 
