@@ -45,11 +45,6 @@ final class DelayLimit {
         remainingSeconds = TRANSIENT_SECONDS;
     }
 
-    /** Random arrivals exceed any multiple of their own rate at times, so throttling without a delay shows no overload. */
-    boolean isStillNeeded(long delayNanos) {
-        return delayNanos > targetNanos / 2;
-    }
-
     double getActiveSeconds() {
         return activeSeconds;
     }
@@ -64,8 +59,9 @@ final class DelayLimit {
         servedRate += weight * (load.computeServedRate() - servedRate);
         // A delay near zero does not show how much capacity is unused, so it must not cause an overshoot.
         double factor = Math.pow((double) targetNanos / Math.max(targetNanos / 2, delayNanos), GAIN);
-        // A cluster that serves little because little is offered has not lost capacity.
-        double minShare = isActive() && delayNanos < targetNanos / 2 ? share : 0;
+        // A cluster that serves little because little is offered has not lost capacity. The share doubles
+        // each second instead of ending at once, which would release all waiting work together.
+        double minShare = isActive() && delayNanos < targetNanos / 2 ? share * Math.pow(2, elapsedSeconds) : 0;
         share = Math.max(minShare, load.divideRate(factor * servedRate));
         return isActive() ? share : Double.POSITIVE_INFINITY;
     }

@@ -33,8 +33,8 @@ final class ShareController {
         boolean dominated = dominanceLimit.recordDelay(
                 load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
         if (isLimited() && load.isAnyParticipantThrottled()) {
-            overloaded |= overloadLimitLower && overloadLimit.isStillNeeded(delayNanos);
-            dominated |= !overloadLimitLower && dominanceLimit.isStillNeeded(cpuDelayNanos);
+            overloaded |= overloadLimitLower;
+            dominated |= !overloadLimitLower;
         }
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
             overloadLimit.renewLimit();

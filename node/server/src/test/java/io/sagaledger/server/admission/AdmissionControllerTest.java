@@ -240,6 +240,22 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void releasesAWaitingFileGraduallyAfterFullLinksHaveDrained() {
+        Client file = cluster.addClient(5_000);
+        file.source = Source.FILE;
+        cluster.capacityPerSecond = 500;
+        cluster.linkDelayMillis = _ -> 900;
+        cluster.runForSeconds(30);
+
+        cluster.linkDelayMillis = _ -> 0;
+        cluster.capacityPerSecond = CAPACITY_PER_SECOND;
+        long previousCount = file.admittedCount;
+        cluster.runForSeconds(3);
+
+        assertThat(file.admittedCount - previousCount).isLessThan(20_000);
+    }
+
+    @Test
     void keepsTheGoodputOfAnOverloadWhileStallsDelayTheWorkers() {
         cluster.capacityPerSecond = STEADY_RATE_PER_SECOND;
         addClients(10, 2 * STEADY_RATE_PER_SECOND);
