@@ -78,9 +78,9 @@ public final class PlacementAgent {
         return map;
     }
 
-    /** Opens the replicas of the map. It needs nothing from the WAL, and precedes {@link #startReplicas}. */
-    public void openReplicas() throws IOException {
-        replicas.openAssignedReplicas();
+    /** Must be called for each of this node's shards in the map before {@link #startReplicas}. Thread-safe, and independent of the WAL. */
+    public void openReplica(int shard) throws IOException {
+        replicas.openAssignedReplica(shard);
     }
 
     /** Starts {@code consensus}, which has replayed its WAL and has no thread yet. */

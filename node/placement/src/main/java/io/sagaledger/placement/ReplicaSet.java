@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -26,12 +29,12 @@ final class ReplicaSet {
     private final NodeStorage storage;
     private final PlacementEnvironment environment;
     private final Supplier<ClusterMap> currentMap;
-    private final Set<Integer> openShards = new HashSet<>();
+    private final Set<Integer> openShards = ConcurrentHashMap.newKeySet();
 
     /** Shards whose removal is still passing through the threads. They cannot be opened again until it ends. */
     private final Set<Integer> closingShards = new HashSet<>();
 
-    private final List<GroupSpec> unstartedGroups = new ArrayList<>();
+    private final Queue<GroupSpec> unstartedGroups = new ConcurrentLinkedQueue<>();
 
     ReplicaSet(int node, NodeStorage storage, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
         this.node = node;
@@ -40,11 +43,9 @@ final class ReplicaSet {
         this.currentMap = currentMap;
     }
 
-    /** Opens the replicas that the map assigns to this node, and queues the loading of their checkpoints. */
-    void openAssignedReplicas() throws IOException {
-        for (int shard : currentMap.get().listShards(node)) {
-            unstartedGroups.add(openReplica(shard, _ -> {}));
-        }
+    /** Opens a replica that the map assigns to this node, and queues the loading of its checkpoint. Thread-safe. */
+    void openAssignedReplica(int shard) throws IOException {
+        unstartedGroups.add(openReplica(shard, _ -> {}));
     }
 
     /** Opens the retained replicas too, and starts {@code consensus} with all groups. */

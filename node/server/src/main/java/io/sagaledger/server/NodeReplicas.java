@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -47,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Opens the node's storage, and starts consensus, the workers and placement on it. */
 final class NodeReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(NodeReplicas.class);
+    private static final int OPENING_THREAD_COUNT = 3;
     private static final Duration STORAGE_TICK_INTERVAL = Duration.ofMillis(25);
 
     private final NodeContext context;
@@ -121,19 +123,7 @@ final class NodeReplicas {
                 placement);
         context.membership.applyMap(agent.getMap());
         startWorkers(frames);
-        boolean hasReplicas = !storage.listShards().isEmpty();
-        DiskState diskState = hasReplicas
-                ? replayWalAndOpenReplicas(storage, consensus, agent)
-                : storage.replayWal(consensus::replayWalRecord);
-        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
-        if (diskState == DiskState.LOST) {
-            // An empty or old disk cannot tell whether this release may join the cluster.
-            context.descriptions.awaitFirstPeer();
-            context.featureLevel.raiseLevel(context.descriptions.getHighestActiveLevel());
-        }
-        if (!hasReplicas) {
-            agent.openReplicas();
-        }
+        DiskState diskState = replayWalAndOpenReplicas(storage, consensus, agent);
         agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
         threads.workers.forEach(
@@ -163,22 +153,46 @@ final class NodeReplicas {
                 HealthMonitor.POLL_INTERVAL, () -> resources.updateMemoryLimits(storage, context.transport, frames));
     }
 
-    /** Does both at once, because each takes seconds. */
-    private static DiskState replayWalAndOpenReplicas(
-            NodeStorage storage, ConsensusNode consensus, PlacementAgent agent) throws IOException {
-        var replay = new FutureTask<>(() -> storage.replayWal(consensus::replayWalRecord));
-        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
-                Thread.ofPlatform().name("wal-replay").factory())) {
-            executor.execute(replay);
-            agent.openReplicas();
+    /** Works in parallel, because reading the WAL and indexing the shards' recent keys take seconds. */
+    private DiskState replayWalAndOpenReplicas(NodeStorage storage, ConsensusNode consensus, PlacementAgent agent)
+            throws IOException {
+        boolean hasReplicas = !storage.listShards().isEmpty();
+        List<FutureTask<Integer>> openings = agent.getMap().listShards(node).stream()
+                .map(shard -> new FutureTask<>(() -> {
+                    agent.openReplica(shard);
+                    return shard;
+                }))
+                .toList();
+        DiskState diskState;
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                OPENING_THREAD_COUNT, Thread.ofPlatform().name("open-", 0).factory())) {
+            if (hasReplicas) {
+                openings.forEach(executor::execute);
+            }
+            diskState = storage.replayWal(consensus::replayWalRecord);
+            LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
+            if (diskState == DiskState.LOST) {
+                // An empty or old disk cannot tell whether this release may join the cluster.
+                context.descriptions.awaitFirstPeer();
+                context.featureLevel.raiseLevel(context.descriptions.getHighestActiveLevel());
+            }
+            if (!hasReplicas) {
+                openings.forEach(executor::execute);
+            }
         }
-        if (replay.state() == Future.State.SUCCESS) {
-            return replay.resultNow();
+        for (FutureTask<Integer> opening : openings) {
+            rethrowFailure(opening);
         }
-        switch (replay.exceptionNow()) {
-            case IOException exception -> throw exception;
-            case RuntimeException exception -> throw exception;
-            case Throwable error -> throw new IllegalStateException("the replay of the WAL failed", error);
+        return diskState;
+    }
+
+    private static void rethrowFailure(Future<?> finished) throws IOException {
+        if (finished.state() == Future.State.FAILED) {
+            switch (finished.exceptionNow()) {
+                case IOException exception -> throw exception;
+                case RuntimeException exception -> throw exception;
+                case Throwable error -> throw new IllegalStateException("cannot open a replica", error);
+            }
         }
     }
 

@@ -100,7 +100,9 @@ public final class NodeProcess {
         }
 
         node.onStarted(diskState);
-        placement.openReplicas();
+        for (int shard : placement.getMap().listShards(node.getId())) {
+            placement.openReplica(shard);
+        }
         placement.startReplicas(consensus, diskState);
         placementLoop.startLoop(this::tickPlacement);
         consensusLoop.startLoop(consensus::flushOutput);
