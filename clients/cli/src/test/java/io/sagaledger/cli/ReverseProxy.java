@@ -56,7 +56,11 @@ enum ReverseProxy {
     }
 
     Process startProcess(Path directory, int port, URI nodeUrl) throws IOException {
-        Files.writeString(directory.resolve("proxy.conf"), configTemplate.formatted(port, nodeUrl.getAuthority()));
+        return startProcess(directory, configTemplate.formatted(port, nodeUrl.getAuthority()));
+    }
+
+    Process startProcess(Path directory, String config) throws IOException {
+        Files.writeString(directory.resolve("proxy.conf"), config);
         String[] command = commandLine.split(" ", -1);
         command[0] = Executables.findExecutable(command[0]).getPath();
         ProcessBuilder builder = new ProcessBuilder(command)
