@@ -96,6 +96,15 @@ class GoldenBytesTest {
                         SampleGenerator.streamVariants(GroupMessage.class)),
                 MessageCodec::writeMessage,
                 MessageCodec::readMessage);
+        golden.<Message>addValue(
+                "QuotaRequest/single",
+                new Message.QuotaRequest(
+                        SampleGenerator.FULL
+                                .createSample(Message.QuotaRequest.class)
+                                .id(),
+                        1),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
         var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))
                 .setTerms(15, 11, CurrencyCodes.toNumber("EUR"), 16);
         Stamp stamp = SampleGenerator.FULL.createSample(Stamp.class);
