@@ -242,5 +242,5 @@ It found no safety bug in the consensus, transport and storage code that it read
 A search of the sources for unreferenced names found only accessors that tests use, and none of the classes that the redesign replaced. These findings remain:
 
 - `ShardReplica` has 500 lines. Its message switch and its snapshot installation each need most of its components, so a split would only pass them on.
-- `SagaTable` also writes its snapshots, `NodeMetrics` also builds Prometheus samples, and `GroupCall` collects parallel responses itself, twice.
+- `SagaTable` also writes its snapshots, and `GroupCall` collects parallel responses itself, twice.
 - `NodeContext` and `ParticipantQueue` each name two classes.

@@ -2095,7 +2095,7 @@ components:
           type: number
           format: double
           nullable: true
-          description: How long history exists; null is for ever. Only a node's retention_hours can give a fraction.
+          description: How long history exists; null is for ever. Only a period that version 0.2.0 took from retention_hours can have a fraction.
         archive_url: {type: string, nullable: true}
     Status:
       type: object

@@ -103,9 +103,8 @@ public final class WriteForwarder {
         if (write.getWorkClass() == WorkClass.CONTROL_WRITE || (waitingWrites.size() == 0 && !isWindowFull())) {
             forwardWrite(pending);
         } else if (replica.getGroupStatus().health() == Health.DEGRADED && !replica.isOwner()) {
-            // This node's own delay fills the window, so the next site has capacity. The owner always queues, because
-            // all
-            // nodes can be degraded at once.
+            // This node's own delay fills the window, so the next site has capacity.
+            // The owner always queues, because all nodes can be degraded at once.
             callback.accept(Reply.Failed.NOT_SERVING);
         } else {
             waitingWrites.addOrRefuse(pending, context.getNowNanos());

@@ -184,9 +184,9 @@ public abstract class Exchange {
         if (head.expectsContinue() && !contentReceived) {
             return;
         }
-        // A proxy written in Go reads the end of a request body after it has sent the last byte. If it has forwarded
-        // the
-        // response head by then, that read fails and closes the connection. So the head waits for the first content.
+        // A proxy written in Go reads the end of a request body after it has sent the last byte.
+        // If it has forwarded the response head by then, that read fails and closes the connection.
+        // So the head waits for the first content.
         if (head.forwarded() && head.contentLength() > 0 && requestEnded) {
             startKeepAliveLines();
         } else {

@@ -77,7 +77,7 @@ public final class OperatorJson {
         } else if (hours % Retention.HOURS_PER_DAY == 0) {
             json.writeNumber(hours / Retention.HOURS_PER_DAY);
         } else {
-            // Only a node's retention_hours sets a period that is not a whole number of days.
+            // Only a period that 0.2.0 took from retention_hours can have a fraction of a day.
             json.writeNumber((double) hours / Retention.HOURS_PER_DAY);
         }
         json.writeStringField("archive_url", retention.archiveUrl());

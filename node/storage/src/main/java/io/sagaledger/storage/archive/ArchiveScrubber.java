@@ -103,7 +103,7 @@ final class ArchiveScrubber {
             secondsUntilPass = (long) LOCAL_PAUSES_PER_PAUSE * context.sizes().scrubPauseSeconds();
             passEndPage = bounds.endPage();
             remainingPageCount = bounds.endPage() - bounds.firstPage();
-            // A pass can outlast an owner, so passes that all began at the first page might never reach the last.
+            // A pass can outlast an uploader, so passes that all began at the first page might miss the last.
             nextPage = new SplittableRandom(nowMillis).nextLong(bounds.firstPage(), bounds.endPage());
         }
     }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A base and the log objects that follow it without a gap. Two of them overlap if two owners uploaded at the same time.
+ * A base and the log objects that follow it without a gap. Two of them overlap if two uploaders ran at the same time.
  *
  * @param detachedLogs the listed objects after the first gap
  */
