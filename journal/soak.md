@@ -7,6 +7,21 @@ all sites, MTU 1500, TLS, 40 M accounts and `peak` at 60,000/s from five generat
 took another core of each machine. Replacing ten machines of the second cluster did not end the steal. No run was discarded for it, and no run without it
 exists for comparison, so its share of each miss is unknown.
 
+## 35 minutes
+
+The first cluster ran `peak` at 60,000/s for 35 minutes instead of the target's two hours, with an encrypted S3 archive and 120 s of local history. A node lost power, a site
+was cut off, two sites were paused in turn, and the archive was unreachable for 90 s. No key expired, because the shortest `key_hours` is one hour.
+
+| Measure | Target | Result |
+|---|---|---|
+| Violations | 0 | 0 in the 1.5 M keys that were read back |
+| Misses | 0 | 9,697 refusals in 126 M sagas, nearly all outside the faults: **missed** |
+| p99 outside the faults | 450 ms | 559 ms in the median second at the worst site: **missed**. The whole run had 762 ms. |
+| Heap per node | Flat | About 2.1 GB after mixed collections, from the tenth minute on. 1.5 GB were live at the end. |
+| Disk of the fullest node | Flat | 2.0 to 2.3 GB from the twelfth minute on, while the key index still grew |
+| Age of the backup | 60 s | At most 22 s, except 106 s in the outage, after which it was current within 15 s |
+| Restore from the archive alone | | `restore` took 135 s. The nodes served about 4 minutes after their start. The deep audit balanced, and all 6,291 sampled keys returned their original results. |
+
 ## Promise check
 
 `verify --cluster --seed 9101 --outage-s 35` recorded beside the load, with groups and both banks' decisions. **The later build** is `480adba5` with the changes of
@@ -63,3 +78,57 @@ suffices. The shorter wait for an absent site only starts a generation more ofte
 | `FailoverTest` | Yes. A paused node must now hand over sooner, and a new test keeps the old bounds for one lagging group. |
 | `GenerationTest` | Yes. The wait fell to the new 2 s, and two new tests keep 9 s for a site that is starting. |
 | `RecoveryScenarioTest` | Yes. Its window went from 10 to 30 s to the narrower 2 to 5 s. |
+
+## Two hours
+
+A later run used new machines of the same kind and the nodes of `08c8b287`. Its generators had `81207b89`, without which `bench` reports every expired key as a violation.
+[docs/scaling.md](../docs/scaling.md#a-long-run-with-an-archive) has the totals. The tables cover 89 minutes. A fault lasts about 30 s unless stated, and its misses include the following minute.
+
+| Minute | Fault | Misses |
+|---|---|---|
+| 5 | s2n2 killed | 0 |
+| 15 | s3 paused | 0 |
+| 25 | s4n2 loses power and its witness | 524,842 |
+| 36 | s2 cut off | 0 |
+| 45 | The archive paused for 180 s | 18,908 |
+| 56 | s1n3 with 200 ms more delay | 0 |
+| 65 | s5 loses power and its witnesses | 0. Its nodes were ready after 29, 42 and 150 s, and s5 had 3,548 misses before the last was. |
+| 75 | s4n1 with 20% loss | 2 |
+| 85 | s3n3 stalls for 2 s in every 8 | 25,797 |
+
+The misses follow the CPU steal. These are the seconds outside the faults, by the steal of the worst machine:
+
+| Steal, cores | Seconds | Median of the worst site's p99, ms | Misses |
+|---|---|---|---|
+| Below 1 | 115 | 534 | 0 |
+| 1 to 1.5 | 810 | 544 | 509 |
+| 1.5 to 2 | 1,427 | 667 | 4,573 |
+| Above 2 | 1,973 | 925 | 95,723 |
+
+The first row misses 450 ms too, for a cause that was not found. In the first half hour the p99 had no period, so the cuts, uploads and audits do not explain it.
+
+### Causes
+
+One node's admission metrics were sampled four times a second from minute 13 on. None of the fixes ran in this cluster.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| The overload limit started after 0.25 s of delay, at an unchanged load | 96% of the misses came under it. 43 of its 44 episodes ended within 10 s. | `9f366c2e` waits up to 10 s while the load has not risen. That is shorter than the episode of minute 25, in which three machines with the same shards had over 2 cores of steal. Halving the admitted rate did not end its delay. |
+| A starved node refused its site's payments | 25,851 misses came without a limit, 19,582 of them at a site with a degraded node. The write window of the slow replica is the cause by elimination, because no metric names the limit behind a 429. | A degraded follower now leaves its excess writes to the next site. A slow node that is not degraded yet still refuses them. |
+| Nodes lost their shards without a fault | With `-Xms4g -XX:+AlwaysPreTouch` and a maximum of 8 GiB, 24 remark pauses of 270 to 590 ms in the first 12 minutes each grew the heap. | `MinHeapFreeRatio` was set to 0 in the running nodes at minute 13. The documented options now have equal `-Xms` and `-Xmx`. Omitting `-Xms` was a wrong guess: the heap of s4n2 then shrank and grew again. |
+| A restored node read `key_hours` of pages to index its keys | By calculation, 75 GB for five sites | `077787ab` merges the archived indexes instead. In a rehearsal at minute 32, a node downloaded 255 MB and opened its shards in 28 s. The restore ran with this change. |
+
+### Resources
+
+The heap is the median after mixed collections on the nine nodes that never restarted. The other columns are maximums over all nodes.
+
+| Minutes | Heap, MiB | Disk, GB | File descriptors |
+|---|---|---|---|
+| 0 to 15 | 1,906 | 2.16 | 562 |
+| 15 to 30 | 2,014 | 2.37 | 626 |
+| 30 to 45 | 2,024 | 2.53 | 626 |
+| 45 to 60 | 2,038 | 2.86 | 756 |
+| 60 to 75 | 2,056 | 2.85 | 628 |
+| 75 to 89 | 2,031 | 2.96 | 696 |
+
+The disks grow for half an hour after the first keys expire, because an index run covered 29 minutes and is deleted only when all its keys have expired.
