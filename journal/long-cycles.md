@@ -8,7 +8,7 @@ The guess was that replay and compilation left no CPU time for heartbeats.
 ## Causes
 
 Samples of each thread and of the kernel's counters refuted the guess. While nodes lost their majority, their machines had 0.8 to 1.5 idle cores. Four of them
-dropped 5,600 to 62,000 datagrams because the socket's buffer was full, and those were the nodes that lost their majority most often.
+dropped 5,600 to 62,000 datagrams because the socket's buffer was full. Those four were `isolated` four to six times each, and the others once.
 
 A node that waits for cores [runs in cycles](shared-cycle.md) of up to 20 ms. That was measured on links without loss, which use TCP. A lossy link uses datagrams, and three parts of that path
 assumed a poll every half millisecond:
@@ -28,6 +28,7 @@ In the simulated session, with 1% loss and cycles of 25 to 100 ms, the last two 
 | The replay began only when the fourth site listened | It begins with the third. A recovering replica sends no channel message, so this has the effect of a later checkpoint. |
 | A replica that was still replaying could win the election | It campaigns last |
 | The WAL and the shards were opened one after the other; each restored account waited for a cache miss; the first signature ran interpreted behind the eager compilations, for 1.2 s more | Both open at once; the index is built in a second pass; the key is checked before the classes are preloaded |
+| Indexing the shards' recent keys took 3.5 s on one thread, mostly interpreted, because the queue of eager compilations raises the compilers' thresholds | Three threads, and no feedback from the queues. The options alone took one node's opening from 5.9 to 3.5 s. Without `SkipTier2IfPossible` it took 3.0 s, but the first load needs that option. |
 | In an overload, the slowest machine counted as [starved](starved-node.md), because admission keeps the median peer current | The rule is suspended while most nodes are busy and the load is limited or has just risen |
 
 ## Options that were not built
@@ -36,7 +37,35 @@ In the simulated session, with 1% loss and cycles of 25 to 100 ms, the last two 
 |---|---|
 | A thread and a socket for heartbeats alone | After the changes, the longest silence on any link in an overload was below 400 ms. A thread that works while consensus hangs would also hide that fault. |
 | Timeouts that grow with the observed delay | The same measurement. They would lengthen a takeover under load. |
-| More frequent checkpoints | They would shorten the replay, which is now the largest part, but the bytes written per transfer already miss their target. |
+| Indexing recent keys after the node listens | It would shorten the start, but an owner cannot check a key without the index. |
+| More frequent checkpoints | They would shorten the replay, but the bytes written per transfer already miss their target. |
 
 ## Runs
 
+All had 5 x 3 machines of 4 cores, `wan` delays, 0.1% loss, MTU 1500, TLS and 40 M accounts. In all runs but the last, some machine had more than one core of steal, and which one changed
+from run to run. The builds were not alternated, so the runs do not show the gain of the later changes.
+
+### Total power loss with s2 down
+
+The end is the time by which some node had logged, for each shard, that its inherited sagas had finished. Times are seconds after the restart.
+
+| Changes, cumulative | Last node listens | Last saga ends | Most steal, cores | Remark |
+|---|---|---|---|---|
+| None | 17 | 55 | 1.5 | Profiled |
+| Transport, cycles and the refusals at the start | 16.7 | 25.5 | 1.9 | Killed processes without witnesses and page cache |
+| Earlier replay, the election and the accounts' index | 17.8 | 26.6 | 1.2 | |
+| WAL beside the shards, and the first signature | 16.9; 14.7 | 25.6; 21.1 | 1.5 | In the second, three nodes ran without `SkipTier2IfPossible` |
+| No feedback from the first compiler's queue | 21.1 | 31.0 | 1.8 | Four generators had nearly finished |
+| All | 14.9; 15.1; 9.9 | 28.3; 21.6; 26.3 | 1.8; 1.3; 0.4 | In the first, one generator was still creating accounts |
+
+The fastest machine listens after 4 to 6 s. The recovery ends 3 to 6 s after the slowest does, of which 2 s are the wait for the absent site, and the replay, elections and
+reconciliation take the rest. In the last run every shard had recovered after 14.4 s, but owners were still replaying at 24 s. Its log was probably the longest, because the
+age that makes a checkpoint due starts again at each restart, and the losses were three minutes apart. That is not changed. `bench` ran through the losses of the fourth and fifth rows with no violation and 4,718 misses.
+
+### 300,000/s for 15 s, three times
+
+| Changes | Goodput, thousands per second | Nodes that handed over their shards |
+|---|---|---|
+| Transport and cycles | 247; 257; 254 | Five times, for slow workers. No node lost its majority. |
+| No handover in a saturated cluster. One generator was late, so about 250,000/s were offered. | Nearly all | Once, with 2 cores of steal |
+| The same, with all generators | 269; 190; 288 | None |

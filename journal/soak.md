@@ -41,9 +41,9 @@ then was 48,000/s plus that. No node exited by itself, but no participant floode
 |---|---|
 | A restart read recent keys from the archive | [Fixed](tiered-history.md) in `5677149b`, with a test that failed before. The restart was not timed again. |
 | `verify` discarded an event stream that outlasted its 15 s timeout, so after an outage it never caught up | Fixed in `f0730ce1`, with a test that failed before. A stream scans all participants' transfers, so a small bank's backlog is as slow as the whole cluster's. |
-| P2 fails after a total power loss with a site down | **Not fixed.** See below. |
+| P2 fails after a total power loss with a site down | [Fixed](long-cycles.md). The probable cause that is named below was wrong. |
 | While one node's disk was nearly full, 11 transfers ended as `capacity_exceeded`, which `verify` counts under P2 | **Not fixed.** Probably the fullest replica counted, as it does while another site does not serve. |
-| An overload changes owners | **Not fixed**, and not diagnosed |
+| An overload changes owners | [Fixed](long-cycles.md) |
 | A starved node can keep its shards | **Not fixed.** See below. |
 | A node that opens its shards for more than a few seconds warns that no UDP datagram reaches its peers | Not fixed. It does not listen yet. |
 

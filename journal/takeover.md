@@ -156,3 +156,11 @@ builds, the page cache was warm, and there was no ahead-of-time cache. Neither r
 | All four nodes listen | 6 | 8 |
 | The first transfers finish | 17 | 11 |
 | The last interrupted transfer ends | 23 | 16 |
+
+## The resumption budget and the 2 s target
+
+A worker can inherit two shards of a storm, or 51,000 sagas, whose calls took 0.8 s at 640 per 10 ms. With 0.8 s for the election and 0.4 s for three commits, the pacing alone
+reached the target. The budget is now 1,920, for a calculated floor of 1.5 s. **Its effect is not measured.** Before that change, a takeover of 327,000 sagas on 4-core machines had all owners after 0.95 s
+and ended after 3.5 s. The nodes had idle cores and nearly all shards finished together, so an overloaded generator's endpoint probably set that time.
+
+The slowest transfer has a floor of about 1.45 s: the generator's 1 s timeout at the paused site, and one transfer without that site.
