@@ -59,8 +59,10 @@ The end is the time by which some node had logged, for each shard, that its inhe
 | All | 14.9; 15.1; 9.9 | 28.3; 21.6; 26.3 | 1.8; 1.3; 0.4 | In the first, one generator was still creating accounts |
 
 The fastest machine listens after 4 to 6 s. The recovery ends 3 to 6 s after the slowest does, of which 2 s are the wait for the absent site, and the replay, elections and
-reconciliation take the rest. In the last run every shard had recovered after 14.4 s, but owners were still replaying at 24 s. Its log was probably the longest, because the
-age that makes a checkpoint due starts again at each restart, and the losses were three minutes apart. That is not changed. `bench` ran through the losses of the fourth and fifth rows with no violation and 4,718 misses.
+reconciliation take the rest. In the last run every shard had recovered after 14.4 s, but owners were still replaying at 24 s. **The replay is the bottleneck without steal.** A node's two
+workers apply about 200,000 sagas/s, and its log held about 145 s of load, because all shards had written their checkpoints together after the previous restart.
+
+`bench` ran through the losses of the fourth and fifth rows with no violation and 4,718 misses.
 
 ### 300,000/s for 15 s, three times
 
