@@ -29,6 +29,7 @@ public final class CutCoordinator {
 
     private final MachineProtocol protocol;
     private final Router router;
+    private final int site;
     private final Principal principal;
     private final CutRequest query;
     private final Consumer<MachineResponse> callback;
@@ -46,6 +47,7 @@ public final class CutCoordinator {
         this.callback = callback;
         this.query = query;
         protocol = context.getProtocol();
+        site = context.getSite();
         shards = new TreeSet<>(query.getShards(context.getTopology().sharding()));
     }
 
@@ -57,7 +59,7 @@ public final class CutCoordinator {
             return;
         }
 
-        Call call = new Call.OpenCut(principal, query);
+        Call call = new Call.OpenCut(site, principal, query);
         runRound(
                 shards,
                 (shard, onReply) -> router.callShard(shard, call, onReply),

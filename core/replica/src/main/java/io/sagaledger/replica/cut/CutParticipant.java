@@ -45,6 +45,7 @@ public final class CutParticipant {
     private final LongConsumer localOwner;
     private final Map<Long, CutQuery> queries = new LinkedHashMap<>();
     private final ArrayDeque<MessageWaiter> messageWaiters = new ArrayDeque<>();
+    private int snapshotReadCount;
     private long requiredCutNumber;
     private long nextProposalNanos = Long.MIN_VALUE;
 
@@ -72,7 +73,7 @@ public final class CutParticipant {
                     Refusal.Kind.OVERLOADED,
                     "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));
         }
-        if (hasSuspendedChannel(call.query())) {
+        if (hasSuspendedChannel(call.query()) || isExcessSnapshot(call)) {
             return Reply.Failed.NOT_SERVING;
         }
         long queryId = context.createUniqueId();
@@ -87,6 +88,15 @@ public final class CutParticipant {
         queries.put(queryId, query);
         return new Reply.CutOpened(
                 context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
+    }
+
+    /** A site that does not serve sends the queries of all its nodes to the nearest one, whose workers would stall on so many copies. */
+    private boolean isExcessSnapshot(Call.OpenCut call) {
+        return call.query().capturesSnapshot()
+                && call.coordinatorSite() != context.getSite()
+                && (snapshotReadCount > 0
+                        || queries.values().stream()
+                                .anyMatch(query -> query.call.query().capturesSnapshot()));
     }
 
     public void captureCut(Call.CaptureCut call, Consumer<Reply> callback) {
@@ -200,13 +210,15 @@ public final class CutParticipant {
             if (capture.supplement() == null) {
                 removeQuery(query);
             }
-            results.resolveReadResult(
-                    Principal.OPERATOR.participantId(),
-                    capture.result(),
-                    reply -> query.sendReply(
-                            reply instanceof Reply.Executed(MachineResponse response)
-                                    ? new Reply.CutCaptured(response, capture.appliedSequences(), capture.messages())
-                                    : reply));
+            int snapshotCount = query.call.query().capturesSnapshot() ? 1 : 0;
+            snapshotReadCount += snapshotCount;
+            results.resolveReadResult(Principal.OPERATOR.participantId(), capture.result(), reply -> {
+                snapshotReadCount -= snapshotCount;
+                query.sendReply(
+                        reply instanceof Reply.Executed(MachineResponse response)
+                                ? new Reply.CutCaptured(response, capture.appliedSequences(), capture.messages())
+                                : reply);
+            });
         }
     }
 

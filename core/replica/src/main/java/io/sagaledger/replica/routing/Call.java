@@ -17,7 +17,7 @@ public sealed interface Call {
     record Execute(Principal principal, MachineRequest request) implements Call {}
 
     /** Registers a query, so that the replica captures it at every later cut. */
-    record OpenCut(Principal principal, CutRequest query) implements Call {}
+    record OpenCut(int coordinatorSite, Principal principal, CutRequest query) implements Call {}
 
     /** Asks for what a registered query captured when the shard first reached {@code cutNumber}. */
     record CaptureCut(long queryId, long cutNumber) implements Call {}
@@ -80,8 +80,9 @@ public sealed interface Call {
                 principal.writeTo(writer);
                 request.writeTo(writer);
             }
-            case OpenCut(Principal principal, CutRequest query) -> {
+            case OpenCut(int coordinatorSite, Principal principal, CutRequest query) -> {
                 writer.writeByte(1);
+                writer.writeVarLong(coordinatorSite);
                 principal.writeTo(writer);
                 query.writeTo(writer);
             }
@@ -120,7 +121,7 @@ public sealed interface Call {
         int tag = reader.readByte();
         return switch (tag) {
             case 0 -> new Execute(Principal.readFrom(reader), protocol.readRequest(reader));
-            case 1 -> new OpenCut(Principal.readFrom(reader), readCutRequest(reader, protocol));
+            case 1 -> new OpenCut(reader.readVarInt(), Principal.readFrom(reader), readCutRequest(reader, protocol));
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();

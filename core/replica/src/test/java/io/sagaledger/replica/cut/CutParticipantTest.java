@@ -67,6 +67,19 @@ class CutParticipantTest {
     }
 
     @Test
+    void takesASnapshotForAnotherSiteOnlyWhileItHasNoOther() {
+        var remoteQuery = new Call.OpenCut(1, Principal.OPERATOR, new TestRequest(0, true));
+        var opened = (Reply.CutOpened) cuts.openCut(remoteQuery);
+        assertThat(cuts.openCut(remoteQuery)).isEqualTo(Reply.Failed.NOT_SERVING);
+
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), 64), replies::add);
+        advanceCut(64);
+
+        assertThat(cuts.openCut(remoteQuery)).isInstanceOf(Reply.CutOpened.class);
+        assertThat(cuts.openCut(createQuery(true))).isInstanceOf(Reply.CutOpened.class);
+    }
+
+    @Test
     void waitsForTargetCut() {
         var opened = (Reply.CutOpened) cuts.openCut(createQuery(true));
         advanceCut(64);
@@ -85,7 +98,7 @@ class CutParticipantTest {
         for (int index = 0; index < 100; index++) {
             assertThat(cuts.openCut(createQuery(false))).isInstanceOf(Reply.CutOpened.class);
         }
-        var opened = (Reply.CutOpened) cuts.openCut(new Call.OpenCut(new Principal(7, 1), new TestRequest(0)));
+        var opened = (Reply.CutOpened) cuts.openCut(new Call.OpenCut(0, new Principal(7, 1), new TestRequest(0)));
 
         LongStream.rangeClosed(1, 200).forEach(this::advanceCut);
 
@@ -97,7 +110,7 @@ class CutParticipantTest {
     }
 
     private static Call.OpenCut createQuery(boolean capturesSnapshot) {
-        return new Call.OpenCut(Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
+        return new Call.OpenCut(0, Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
     }
 
     private void advanceCut(long cutNumber) {
