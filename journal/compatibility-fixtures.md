@@ -54,3 +54,7 @@ in the channels, and the generator asserts an uncommitted tail.
 | 0.2.0 | 6.9 s | 4.7 s |
 
 These are single runs with 10 shards, 102 accounts and the `wan` profile on a shared 32-core machine. Larger checkpoints take longer to load.
+
+On 7006193a, with 18 cores of a host whose load average was 27 to 60, 0.1.0 took 6.8 and 6.5 s, and 0.2.0 took 7.5 and 16.9 s. Seven repetitions of the last case took
+16.9, 10.4, 7.1, 6.4, 6.9, 6.2 and 9.3 s. The logs of the two slowest runs were not kept, so their cause is not established. Besides the load, it can be the 10 s limit of
+`StartupGate`, or an old node that waited for an open request before it stopped.

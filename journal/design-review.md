@@ -244,3 +244,28 @@ A search of the sources for unreferenced names found only accessors that tests u
 - `ShardReplica` has 500 lines. Its message switch and its snapshot installation each need most of its components, so a split would only pass them on.
 - `SagaTable` also writes its snapshots, and `GroupCall` collects parallel responses itself, twice.
 - `NodeContext` and `ParticipantQueue` each name two classes.
+
+## Review of the changes after 08c8b287
+
+A model that had not written them read the changes up to a428a9b2: consensus, replicas, payments, storage, backup, admission, most of the transport and the clients, all tests and the
+manual. It did not read the console, the metrics classes or most of the split of `Node`. It found no path to a wrong balance or to lost data, and no change to the replay of levels 1 and 2.
+
+| Finding | Change |
+|---|---|
+| `haproxy.cfg` repeated every small request with an `Idempotency-Key`, although batches, new tokens and releases of holds ignore that header | It names the routes. `HaproxyConfigTest` failed before. |
+| A regeneration had replaced the golden bytes of the released `QuotaRequest`, as earlier ones had those of several writes | `ReleasedBytesTest` reads a copy that is never regenerated. |
+| The upgrade step for `retention_hours` omitted that `history_days` must cover `key_hours` | Added |
+
+`bin/test-upgrade` [passed](compatibility-fixtures.md#upgrades-from-the-released-binaries) on 7006193a. A cluster of each release with `retention_hours` also followed the changelog's steps. It kept its history, wrote
+nothing to the archive without a key, and had a restorable cut 7 s after it got one. That cut and the release's own backup were both restored.
+
+| Changed check | Verdict |
+|---|---|
+| The simulator's `QuotaChecker`, `ContinuousBackupTest`, the console's audit mismatch, the memory alert | Stricter |
+| `ArchiveScenarioTest` checks the outage first | As strict: all three assertions remain. |
+| `WriteWindowTest` expects 12 instead of 384 at 1 write/s | As strict for the new rule: both sizes are exact, and the window must regain 384. |
+| Retention tests expect no `history_days`; pins of peer frames and lanes | As strict. They follow intended changes, and no peer frame is stored. |
+| The test that refused a backup in clear text is gone | Its subject is gone too. A node without a key now writes nothing, which a new test checks. |
+| `bench` skips lookups of keys that may have expired, and the accounts of those whose outcome is unknown | Weaker, and necessarily so. It applies only to sagas older than `key_hours` less 3 minutes. |
+
+One risk remains, by reading: no limit counts the scratch files of snapshots, so on a nearly full volume they compete with the WAL for the reserve.
