@@ -241,3 +241,42 @@ A second run, with two more total power losses at 60,000/s, also passed both, wi
 Three clusters of 5 x 1 each lost all power twice at 100,000/s, without `verify`. Each returned all 7,850,004 keys and 3,606,731
 balances correctly, resumed after 7 to 10 s, and refused 0.9 to 2.7 M requests.
 The power loss is emulated in the virtual machine: it tears no 4 KiB block, and does not test a physical disk's cache.
+
+## Sizing of 0.2.0
+
+These runs had an MTU of 60,000 and no TLS.
+
+For `peak` at 60,000/s with 40 M accounts and a site down, the smallest machines that keep p99 under 500 ms are **5 x 3 with
+4 cores and 16 GiB**, or **5 x 1 with 8 cores and 32 GiB**.
+
+| Machines | Cores, memory | Site down: p50 / p99 ms | Slowest transfer at the failure, ms | Misses | Busiest machine, cores |
+|---|---|---|---|---|---|
+| 5 x 3 | 2, 8 GiB | 432 / 584 | 2,115 | 0 | 1.2 |
+| 5 x 3 | 4, 16 GiB | 334 / 453 | 1,838 | 0 | 2.5 |
+| 5 x 1 | 4, 16 GiB | 366 / 535 | 1,986 | 0 | 2.7 |
+| 5 x 1 | 8, 32 GiB | 343 / 465 | 1,718 | 0 | 3.3 |
+
+Site s2 gets SIGSTOP under load, and the percentiles cover 45 s that start 65 s later. The 2-core row uses
+`worker_threads: 1` and `batch_interval_us: 4000`; the others use the defaults.
+
+## Peak and storm of 0.2.0 on 5 x 3
+
+Both use the default configuration, 40 M accounts and five generators with two participants each, as in
+[Benchmarking](../docs/benchmarking.md#existing-clusters-and-several-machines). They read back every key and touched balance. Both measured
+the previous release. In `storm`, the three machines of s2 got SIGSTOP at one clock time, for 30 s.
+
+| Measure | Target | Result |
+|---|---|---|
+| `peak`, 60,000/s, 10 minutes: p50 | 275 ms | 277 ms, **missed** |
+| p99 | 400 ms | 395 ms |
+| p99.9 | 500 ms | 422 ms; the maximum is 516 ms |
+| Misses | 0 | 0 in 36 M sagas, with no change of owner |
+| Confirmed read p99 at the worst generator | 250 ms | 150 ms |
+| `storm`, 72,000/s, 1.55 M in flight: all shards owned | 1.5 s | 1.14 to 1.21 s by generator |
+| All 308,800 inherited sagas terminal | 4 s | 3.50 to 3.60 s |
+| Misses; slowest plain transfer | 0; 3 s | 0; 1.64 s |
+| Seconds with a p99 above 550 ms at any generator, at the failure | 5 | 3 |
+| The same at the site's return | 0 | 1, **missed**: 625 ms at one generator, while the last shards moved back |
+
+The takeover is timed from the generators' last successful poll. CPU steal per machine averaged 0.4 cores during `peak` and reached 0.8. With one
+machine at 3 cores, short runs of an earlier build gave 293 to 302 / 436 to 484 ms.

@@ -87,3 +87,32 @@ Moving it out of `default-server` alone changed nothing. A request that the node
 seconds, so it takes 2 s plus its retry.
 
 `cluster status` asked three nodes at a time, started without the JVM options of short commands, and waited 3 s for each silent node.
+
+## Results on quiet machines
+
+Each fault lasts 12 to 30 s, and the table has its last run. None caused a miss at any site. The latency is the p99 per second at the worst of the other sites.
+
+| Fault | Target, ms | Met after, s | Worst second before, and afterwards, ms |
+|---|---|---|---|
+| One node with 200 ms more delay | 550 | 2 | 1,300; 460 |
+| One node with 20% loss | 550 | 3 | 730; 520 |
+| One node stalls for 2 s in every 8 | 550 | 1 | 810; 490 |
+| One site cut off | 550 | 1 | 850; 490 |
+| A site loses power and its witnesses, and returns after 30 s | 550 | 1 | 940; 480, also during the return. It is ready 37 s after its start. |
+| 10%, then 20% loss between s1 and s5 | 700 | 1 | 710; 610. s1 and s5 have a median of 430, but single seconds of up to 1,180. |
+| One node's disk has 400 MB left | 700 | 0 | 450 |
+| UDP into one site is blocked, at 0.1% loss | 700 | 1 | 1,180; 610 |
+| One node's worker thread hangs | 700 | 2 | 2,150; 480 |
+| One node's disk hangs | 700 | 2 | 1,090; 590 |
+| One node's log output blocks, and the node pauses for 0.7 s | 700 | 1 | 700; 460 |
+| All links drop packets above 1,400 B, without ICMP | No miss | 0 | 670, at all sites |
+
+These are the slowest outcomes, in seconds, when the first site in a client's list of 15 nodes fails under that load. The target is 2 s. The commands
+include the start of their JVM: without a fault they take 1.3 and 1.7 s on a generator's machine. An earlier run was up to 0.8 s slower.
+
+| Fault of the first site | Java client, 250 transfers/s | Idle client | Event reader | `transfer create` | `cluster status` | HAProxy |
+|---|---|---|---|---|---|---|
+| Killed | 1.2 | 0.5 | 1.4 | 1.7 | 1.9 | 1.2 |
+| Paused | 1.3 | 1.2 | **2.4** | **2.1** | **2.01** | 1.7 |
+| Cut off from the other sites | 1.6 | 1.2 | 1.7 | 1.5 | 1.5 | 1.8 |
+| Its open connections drop all packets | 1.3 | 1.2 | 1.6 | | | **2.3** |
