@@ -78,5 +78,5 @@ The steal hides a difference of 50 ms, and [an earlier run](commit-delay.md#open
 A command whose first site was paused waited for the 700 ms of a request's timeout. A new client now probes first, and tries further nodes after 250 ms. An ahead-of-time cache instead of the
 class data archive saved a fifth of a command's CPU time, but takes 10 s of it to write, so it was not adopted.
 
-HAProxy's TCP keep-alive cannot end a connection before 2 s. It now repeats a keyed request after 1.1 s. Against a mock server, a request that waits 3 s succeeded in its third attempt, a 429 for a repetition became 504,
+HAProxy's TCP keep-alive cannot end a connection before 2 s. It now repeats a keyed request after 1.1 s. Side by side on an idle cluster, silent connections cost 1.3 s instead of 2.3, twice. Against a mock server, a request that waits 3 s succeeded in its third attempt, a 429 for a repetition became 504,
 and requests without a key or with a large body were sent once.
