@@ -17,7 +17,8 @@ public final class Checkpointer {
     /** A nearly idle shard also checkpoints, because its entries keep the node's shared WAL segments. */
     private static final long MIN_IDLE_INTERVAL_NANOS = 15_000_000_000L;
 
-    private static final long IDLE_INTERVAL_NANOS_PER_BYTE = 12_000;
+    /** At 60,000 transfers/s, twice this interval left 15 s of replay after a power loss (journal/long-cycles.md). */
+    private static final long IDLE_INTERVAL_NANOS_PER_BYTE = 6_000;
 
     /** Bounds the share of checkpoints in the bytes written. A higher ratio lengthens the replay at a restart (journal/columnar-history.md). */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 6;
