@@ -34,7 +34,7 @@ public final class MemoryPlan {
         REQUESTS(64, 0.375),
         /** The frames that wait for a link to a peer, or for a thread of this node. */
         PEER_FRAMES(24, 0.25),
-        /** The pages that checkpoints, backups and deep audits have not read yet, and that the tables have since changed. */
+        /** The pages that checkpoints and backups have not read yet, and that the tables have since changed. */
         SNAPSHOTS(0, 0.25);
 
         private final long reserveBytes;

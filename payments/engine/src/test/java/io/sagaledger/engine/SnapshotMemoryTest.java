@@ -67,13 +67,13 @@ class SnapshotMemoryTest {
     }
 
     @Test
-    void limitsTheHeapOfADeepAudit() {
+    void copiesNoPageForADeepAudit() {
         ApplyResult capture = replica.machine.captureCut(Principal.OPERATOR, new GetAudit(true));
 
         applyToAllAccounts(id -> new Deposit(id, "key", 1));
 
-        assertThat(heapBytes.get()).isBetween(1L, HEAP_LIMIT_BYTES);
-        assertThat(scratchSegments).isNotEmpty();
+        assertThat(heapBytes.get()).isZero();
+        assertThat(scratchSegments).isEmpty();
         assertThat(((Response.Audit) replica.resolveResult(capture).join()).currencies())
                 .containsEntry("EUR", new Response.Audit.Totals(ACCOUNT_COUNT, ACCOUNT_COUNT, 0));
         assertThat(heapBytes.get()).isZero();

@@ -1,24 +1,28 @@
 package io.sagaledger.ledger;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
-import io.sagaledger.ledger.table.TableSnapshot;
+import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.ledger.table.TableScan;
 import io.sagaledger.model.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Sums captured account rows and hold records off the apply thread, once. */
+/** Sums the account rows and hold records of one instant. */
 public final class DeepAudit {
     private final List<Sums> currencies;
     private final LongObjectHashMap<Sums> sumsByCurrencyNumber = new LongObjectHashMap<>();
-    private final List<AccountProfile> profiles;
-    private final TableSnapshot accounts;
+    private final TableScan accountScan;
 
-    DeepAudit(List<CurrencyTotals> currencies, List<AccountProfile> profiles, TableSnapshot accounts) {
+    DeepAudit(List<CurrencyTotals> currencies, List<AccountProfile> profiles, RowMap accounts) {
         this.currencies = currencies.stream().map(Sums::new).toList();
         currencies.forEach(totals -> sumsByCurrencyNumber.put(totals.number, this.currencies.get(totals.index)));
-        this.profiles = profiles;
-        this.accounts = accounts;
+        accountScan = accounts.startScan(row -> {
+            Sums sums = this.currencies.get(
+                    profiles.get(Account.getProfileIndex(row)).currency().index);
+            sums.balances += Account.getBalance(row);
+            sums.heldInAccounts += Account.getHeld(row);
+        });
     }
 
     /** Adds one open hold that was captured together with this audit. */
@@ -27,12 +31,7 @@ public final class DeepAudit {
     }
 
     public Map<String, Response.Audit.Totals> computeTotals() {
-        accounts.forEachRow(row -> {
-            Sums sums =
-                    currencies.get(profiles.get(Account.getProfileIndex(row)).currency().index);
-            sums.balances += Account.getBalance(row);
-            sums.heldInAccounts += Account.getHeld(row);
-        });
+        accountScan.finishScan();
         Map<String, Response.Audit.Totals> totals = new TreeMap<>();
         for (Sums sums : currencies) {
             totals.put(sums.code, new Response.Audit.Totals(sums.issued, sums.balances, sums.getOpenHolds()));

@@ -207,7 +207,7 @@ public final class Ledger {
 
     public DeepAudit captureDeepAudit() {
 
-        return new DeepAudit(currencies, profiles.copyProfiles(), accounts.captureRows());
+        return new DeepAudit(currencies, profiles.copyProfiles(), accounts);
     }
 
     public SnapshotPart takeSnapshot() {

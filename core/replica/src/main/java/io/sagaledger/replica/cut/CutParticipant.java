@@ -90,7 +90,7 @@ public final class CutParticipant {
                 context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
     }
 
-    /** A site that does not serve sends the queries of all its nodes to the nearest one, whose workers would stall on so many copies. */
+    /** A site that does not serve sends the queries of all its nodes to the nearest one, whose workers would stall on so many scans. */
     private boolean isExcessSnapshot(Call.OpenCut call) {
         return call.query().capturesSnapshot()
                 && call.coordinatorSite() != context.getSite()

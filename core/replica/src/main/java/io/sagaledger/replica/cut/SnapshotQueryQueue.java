@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Runs the queries that capture a snapshot one at a time, because each can grow into a copy of all tables. Equal queries that wait
+ * Runs the queries that capture a snapshot one at a time, because each reads all tables. Equal queries that wait
  * together share one run, whose cut follows the arrival of them all.
  */
 public final class SnapshotQueryQueue {

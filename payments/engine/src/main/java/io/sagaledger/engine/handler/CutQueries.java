@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.DeepAudit;
+import io.sagaledger.ledger.table.TableScan;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
@@ -47,11 +48,11 @@ final class CutQueries {
         if (!query.deep()) {
             return createAudit(state.ledger.getAuditTotals(), collectedFees, inFlightCount, losses);
         }
-        DeepAudit audit = state.pageCopier.captureTables(state.ledger::captureDeepAudit);
+        DeepAudit audit = state.ledger.captureDeepAudit();
         Stream<Losses.Transfer> listedLosses = state.losses.captureListedLosses();
-        Runnable addHolds = state.pageCopier.captureTables(() -> state.sagas.captureHolds(audit));
+        TableScan holdScan = state.sagas.captureHolds(audit);
         return new ApplyResult.Deferred(_ -> {
-            addHolds.run();
+            holdScan.finishScan();
             return createAudit(
                     audit.computeTotals(),
                     collectedFees,

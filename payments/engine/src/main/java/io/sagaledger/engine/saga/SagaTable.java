@@ -18,7 +18,7 @@ import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
 import io.sagaledger.ledger.table.DeadlineQueue;
 import io.sagaledger.ledger.table.SlotTable;
-import io.sagaledger.ledger.table.TableSnapshot;
+import io.sagaledger.ledger.table.TableScan;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
@@ -320,10 +320,9 @@ public final class SagaTable {
                 getNextDeadlineMillis());
     }
 
-    /** Captures the holds. The result adds them to {@code audit}, on any thread. */
-    public Runnable captureHolds(DeepAudit audit) {
-        TableSnapshot snapshot = rows.takeSnapshot();
-        return () -> snapshot.forEachRow(row -> {
+    /** Starts a scan that adds the present holds to {@code audit}. */
+    public TableScan captureHolds(DeepAudit audit) {
+        return rows.startScan(row -> {
             if (!SagaRow.isFree(row)) {
                 audit.addHold(TransferRow.CURRENCY.get(row), SagaRow.getHeldAmount(row));
             }

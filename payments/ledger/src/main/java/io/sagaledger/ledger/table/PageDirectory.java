@@ -1,7 +1,9 @@
 package io.sagaledger.ledger.table;
 
+import io.sagaledger.codec.Row;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The copy-on-write pages of one table. */
@@ -46,9 +48,21 @@ final class PageDirectory {
         for (int index = 0; index < pages.length; index++) {
             if (pages[index] != null) {
                 captured.add(capturePage(index));
+                captured.getLast().addReader();
             }
         }
         return new TableSnapshot(captured, columnCount, rowCount);
+    }
+
+    TableScan startScan(int columnCount, int rowCount, Consumer<Row> action) {
+        TableScan scan = new TableScan(columnCount, action);
+        long remainingLength = (long) rowCount * columnCount;
+        for (int index = 0; remainingLength > 0; index++) {
+            capturePage(index).addVisit(scan.addPage(pages[index], (int)
+                    Math.min(remainingLength, pages[index].length)));
+            remainingLength -= pages[index].length;
+        }
+        return scan;
     }
 
     private PageVersion capturePage(int index) {
@@ -57,7 +71,6 @@ final class PageDirectory {
             version = new PageVersion(pages[index]);
             versions[index] = version;
         }
-        version.addReader();
         return version;
     }
 }

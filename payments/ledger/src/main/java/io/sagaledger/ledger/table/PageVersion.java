@@ -1,6 +1,9 @@
 package io.sagaledger.ledger.table;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,9 @@ final class PageVersion {
     private PageCopier.@Nullable Copy copy;
     private int readerCount;
 
+    /** Used only by the table's thread. Weak, because a page that never changes would keep every scan. */
+    private final List<WeakReference<TableScan.PageVisit>> visits = new ArrayList<>();
+
     PageVersion(long[] livePage) {
         this.livePage = livePage;
     }
@@ -23,7 +29,18 @@ final class PageVersion {
         readerCount++;
     }
 
+    void addVisit(TableScan.PageVisit visit) {
+        visits.removeIf(reference -> reference.refersTo(null));
+        visits.add(new WeakReference<>(visit));
+    }
+
     synchronized void detachFromLivePage() {
+        for (WeakReference<TableScan.PageVisit> reference : visits) {
+            TableScan.PageVisit visit = reference.get();
+            if (visit != null) {
+                visit.visitRows();
+            }
+        }
         if (readerCount > 0) {
             copy = copier.copyPage(livePage, this);
         }

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A list of fixed-width rows. Its pages are large, so that the directory and the array headers stay in the CPU cache. The
@@ -105,6 +106,10 @@ public final class RowList {
             capacity += rowCount;
         }
         pages.removePagesFrom(pageIndex);
+    }
+
+    TableScan startScan(Consumer<Row> action) {
+        return pages.startScan(columnCount, size, action);
     }
 
     public TableSnapshot takeSnapshot() {

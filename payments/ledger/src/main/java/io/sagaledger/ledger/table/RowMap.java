@@ -137,14 +137,14 @@ public final class RowMap {
         lastSlot = newSlots[lastSlot];
     }
 
-    /** Captures the rows for a traversal. */
-    public TableSnapshot captureRows() {
-        return rows.takeSnapshot();
+    public TableScan startScan(Consumer<Row> action) {
+        return rows.startScan(action);
     }
 
     /** The rows follow a list of page capacities, which only levels 1 and 2 fill. */
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenateParts(SnapshotPart.encodeItem(writer -> writer.writeVarLong(0)), captureRows());
+        return SnapshotPart.concatenateParts(
+                SnapshotPart.encodeItem(writer -> writer.writeVarLong(0)), rows.takeSnapshot());
     }
 
     /** Loads a snapshot into this empty table. */

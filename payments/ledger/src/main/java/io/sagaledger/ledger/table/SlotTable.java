@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -85,6 +86,11 @@ public final class SlotTable {
                 nextFreeSlot = slot;
             }
         }
+    }
+
+    /** Scans all rows, the free ones included. */
+    public TableScan startScan(Consumer<Row> action) {
+        return rows.startScan(action);
     }
 
     /** Captures all rows, the free ones included. */

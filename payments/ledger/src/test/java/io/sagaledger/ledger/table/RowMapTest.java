@@ -4,8 +4,12 @@ import static io.sagaledger.ledger.table.Snapshots.serializeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.ChunkWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,20 +52,28 @@ class RowMapTest {
     }
 
     @Test
-    void snapshotIsStableWhileAnotherThreadModifiesTheTable() {
+    void scanAndSnapshotAreStableWhileAnotherThreadModifiesTheTable() {
         int rowCount = 20_000;
         RowMap table = new RowMap(2);
         for (int round = 0; round < 100; round++) {
-            TableSnapshot snapshot = table.captureRows();
-            CompletableFuture<Long> sum = CompletableFuture.supplyAsync(() -> {
-                long[] total = {0};
-                snapshot.forEachRow(row -> total[0] += row.get(1));
-                return total[0];
-            });
+            long[] totals = {0, 0};
+            TableScan scan = table.startScan(row -> totals[0] += row.get(1));
+            SnapshotPart snapshot = table.takeSnapshot();
+            CompletableFuture<Void> reads = CompletableFuture.allOf(
+                    CompletableFuture.runAsync(scan::finishScan), CompletableFuture.runAsync(() -> {
+                        var chunks = new ArrayDeque<ByteReader>();
+                        var writer = new ChunkWriter(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
+                        snapshot.writeTo(writer);
+                        writer.flushChunk();
+                        RowMap restored = new RowMap(2);
+                        restored.restore(new ChunkReader(chunks::remove));
+                        restored.forEachRow(row -> totals[1] += row.get(1));
+                    }));
             for (int key = 1; key <= rowCount; key++) {
                 table.findOrInsert(key).add(1, 1);
             }
-            assertThat(sum.join()).isEqualTo((long) round * rowCount);
+            reads.join();
+            assertThat(totals).containsOnly((long) round * rowCount);
         }
     }
 
