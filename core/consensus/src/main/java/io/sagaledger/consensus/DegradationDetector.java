@@ -80,22 +80,15 @@ final class DegradationDetector {
                         && computePeerMedian(connected, NetworkQuality::applyLagMillis) > MAX_PEER_APPLY_LAG_MILLIS)) {
             peerApplyLagNanos = time.getNanos();
         }
-        if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
+        if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected, replicas)) {
             normalQualityNanos = time.getNanos();
         } else if (time.hasElapsed(normalQualityNanos, Timeouts.CONFIRMATION_NANOS)) {
             recordFault(time.getNanos());
         }
     }
 
-    /**
-     * Returns the median over the replicas, because a hot shard would delay any other owner's worker too. The catch-up of a node
-     * that leads nothing is no fault, but a degraded node stays so while it lags.
-     */
-    private int measureApplyLagMillis(Collection<RaftReplica> replicas) {
-        if (!isDegraded()
-                && replicas.stream().noneMatch(replica -> replica.getState().getRole() == Role.LEADER)) {
-            return 0;
-        }
+    /** Returns the median over the replicas, because a hot shard would delay any other owner's worker too. */
+    private static int measureApplyLagMillis(Collection<RaftReplica> replicas) {
         return selectLowerMedian(
                 replicas.stream().mapToInt(replica -> Math.clamp(replica.getApplyLagMillis(), 0, Integer.MAX_VALUE)));
     }
@@ -126,18 +119,23 @@ final class DegradationDetector {
                 applyLagMillis);
     }
 
-    private boolean isWorseThanPeers(List<LinkMonitor> connected) {
+    private boolean isWorseThanPeers(List<LinkMonitor> connected, Collection<RaftReplica> replicas) {
         return quality.roundTripMillis() - computePeerMedian(connected, NetworkQuality::roundTripMillis)
                         > MAX_EXTRA_DELAY_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
-                || hasSlowWorkers(connected)
+                || hasSlowWorkers(connected, replicas)
                 || (quality.backlogMillis() * Timeouts.MILLISECOND_NANOS > LinkPacer.CONGESTED_BACKLOG_NANOS
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
     /** In an overload some node is always the slowest, and each handover would make another one so. */
-    private boolean hasSlowWorkers(List<LinkMonitor> connected) {
+    private boolean hasSlowWorkers(List<LinkMonitor> connected, Collection<RaftReplica> replicas) {
+        // The catch-up of a node that leads nothing is no fault, but a degraded node stays so while it lags.
+        if (!isDegraded()
+                && replicas.stream().noneMatch(replica -> replica.getState().getRole() == Role.LEADER)) {
+            return false;
+        }
         return quality.applyLagMillis() > MAX_PEER_APPLY_LAG_MILLIS + MAX_EXTRA_DELAY_MILLIS
                 && time.hasElapsed(peerApplyLagNanos, PEER_BACKLOG_NANOS)
                 && (isDegraded() || connected.stream().noneMatch(LinkMonitor::isPeerDegraded));

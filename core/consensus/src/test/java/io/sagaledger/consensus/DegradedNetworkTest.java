@@ -179,6 +179,18 @@ class DegradedNetworkTest {
     }
 
     @Test
+    void isNotDegradedWhilePeersThatLeadNothingLagToo() {
+        cluster.getMemberNodes(0).forEach(node -> node.consensus.setDrained(Set.of(0, 2, 3, 4)));
+        cluster.runUntil(() -> cluster.holdsForAllGroups(group -> cluster.findOwner(group) == SICK_NODE));
+
+        cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> 450);
+        cluster.startLoad(20, 20_000);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getNode(SICK_NODE).consensus.isDegraded()).isFalse();
+    }
+
+    @Test
     void movesNoGroupFromTheOwnerOfAHotGroup() {
         List<Long> terms = getTerms();
         cluster.getNode(SICK_NODE).applyDelayMillis = group -> group == SICK_NODE ? 450 : 0;
