@@ -71,3 +71,10 @@ workers apply about 200,000 sagas/s, and its log held about 145 s of load, becau
 | Transport and cycles | 247; 257; 254 | Five times, for slow workers. No node lost its majority. |
 | No handover in a saturated cluster. One generator was late, so about 250,000/s were offered. | Nearly all | Once, with 2 cores of steal |
 | The same, with all generators | 269; 190; 288 | None |
+
+## After the promise check
+
+One power loss on `7006193a` ended its last saga after 55 s. The first node to finish its replay became degraded, and handed 14 shards to replicas that were still replaying. The logs do not name the
+cause. By the code, a node that led nothing reported no lag, so the first owner looked slower than its peers. Such nodes now report their lag, with a test that failed before.
+
+The interval between a shard's checkpoints was also halved, to shorten the replay. Its gain was not measured alone.

@@ -66,3 +66,17 @@ In the table's first run a site also returned after a pause of 120 s. It was rea
 - A follower whose WAL keeps up while its checkpoints and history do not would accumulate both. Only owners apply storage backpressure.
 - Nothing ties the number of accounts, open holds or retained keys to the heap. `docs/scaling.md` gives their sizes.
 - Creating 40 M accounts at the maximum rate causes about four full collections per node with this heap.
+
+## Deep audits without copies
+
+The promise check on `7006193a` ran `verify` beside 60,000 transfers/s with 40 M accounts. `verify` sends a deep audit about every two seconds, and each one copied 750 MB of pages per node.
+Those copies had just been limited, with an overflow to mapped files. Whenever two audits overlapped, the workers wrote 300 MB/s of such files and stalled. Their site then stopped serving, its audits
+moved to the next site, and goodput fell to 7,000/s. The clue was each node's free disk space, which fell in the seconds in which it became slow.
+
+| Option | Result |
+|---|---|
+| A replica takes one snapshot at a time for other sites | Built first, and kept. It is not enough, because a site's own three nodes overlap too. |
+| Fail an audit whose copies exceed the limit | Not built. No audit would finish under load on a small heap. |
+| The worker adds a page to the audit's sums before it changes the page (chosen) | A sum needs no order, so nothing is copied. |
+
+The earlier [check on busy hosts](soak.md) ran the same audits, with their copies in the heap. Whether they caused its misses is unknown. Checkpoints and backups need their pages in order, so they still copy and can overflow.
