@@ -82,7 +82,7 @@ suffices. The shorter wait for an absent site only starts a generation more ofte
 ## Two hours
 
 A later run used new machines of the same kind and the nodes of `08c8b287`. Its generators had `81207b89`, without which `bench` reports every expired key as a violation.
-[docs/scaling.md](../docs/scaling.md#a-long-run-with-an-archive) has the totals. The tables cover 89 minutes. A fault lasts about 30 s unless stated, and its misses include the following minute.
+[docs/scaling.md](../docs/scaling.md#a-long-run-with-an-archive) has the totals. The tables cover two hours. A fault lasts about 30 s unless stated, and its misses include the following minute.
 
 | Minute | Fault | Misses |
 |---|---|---|
@@ -95,15 +95,20 @@ A later run used new machines of the same kind and the nodes of `08c8b287`. Its 
 | 65 | s5 loses power and its witnesses | 0. Its nodes were ready after 29, 42 and 150 s, and s5 had 3,548 misses before the last was. |
 | 75 | s4n1 with 20% loss | 2 |
 | 85 | s3n3 stalls for 2 s in every 8 | 25,797 |
+| 95 | s4 cut off, while three other machines had about 2 cores of steal | 198,132 |
+| 105 | s1n1 killed | 35,359 |
+| 115 | s1 paused, while two other machines had over 2 cores of steal | 326,223 |
+
+Shards changed their owner 1,322 times. No node exited by itself or logged an error. The whole run had a p50 of 355 ms and a p99 of 1,437 ms.
 
 The misses follow the CPU steal. These are the seconds outside the faults, by the steal of the worst machine:
 
 | Steal, cores | Seconds | Median of the worst site's p99, ms | Misses |
 |---|---|---|---|
-| Below 1 | 115 | 534 | 0 |
-| 1 to 1.5 | 810 | 544 | 509 |
-| 1.5 to 2 | 1,427 | 667 | 4,573 |
-| Above 2 | 1,973 | 925 | 95,723 |
+| Below 1 | 130 | 506 | 0 |
+| 1 to 1.5 | 920 | 536 | 509 |
+| 1.5 to 2 | 1,572 | 663 | 5,546 |
+| Above 2 | 3,353 | 1,023 | 212,603 |
 
 The first row misses 450 ms too, for a cause that was not found. In the first half hour the p99 had no period, so the cuts, uploads and audits do not explain it.
 
@@ -113,8 +118,8 @@ One node's admission metrics were sampled four times a second from minute 13 on.
 
 | Finding | Evidence | Result |
 |---|---|---|
-| The overload limit started after 0.25 s of delay, at an unchanged load | 96% of the misses came under it. 43 of its 44 episodes ended within 10 s. | `9f366c2e` waits up to 10 s while the load has not risen. That is shorter than the episode of minute 25, in which three machines with the same shards had over 2 cores of steal. Halving the admitted rate did not end its delay. |
-| A starved node refused its site's payments | 25,851 misses came without a limit, 19,582 of them at a site with a degraded node. The write window of the slow replica is the cause by elimination, because no metric names the limit behind a 429. | A degraded follower now leaves its excess writes to the next site. A slow node that is not degraded yet still refuses them. |
+| The overload limit started after 0.25 s of delay, at an unchanged load | 82% of the misses came under it, most of them in minutes 25 and 115. 58 of its 61 episodes ended within 10 s. | `9f366c2e` waits up to 10 s while the load has not risen. That is shorter than the episode of minute 25, in which three machines with the same shards had over 2 cores of steal. Halving the admitted rate did not end its delay. |
+| A starved node refused its site's payments | 244,639 misses came while the sampled node showed no limit, 89,728 of them at a site with a degraded node. It was cut off in minute 95, so the cause of that fault's misses is unknown. The write window of the slow replica is the cause by elimination, because no metric names the limit behind a 429. | A degraded follower now leaves its excess writes to the next site. A slow node that is not degraded yet still refuses them. |
 | Nodes lost their shards without a fault | With `-Xms4g -XX:+AlwaysPreTouch` and a maximum of 8 GiB, 24 remark pauses of 270 to 590 ms in the first 12 minutes each grew the heap. | `MinHeapFreeRatio` was set to 0 in the running nodes at minute 13. The documented options now have equal `-Xms` and `-Xmx`. Omitting `-Xms` was a wrong guess: the heap of s4n2 then shrank and grew again. |
 | A restored node read `key_hours` of pages to index its keys | By calculation, 75 GB for five sites | `077787ab` merges the archived indexes instead. In a rehearsal at minute 32, a node downloaded 255 MB and opened its shards in 28 s. The restore ran with this change. |
 
@@ -129,6 +134,14 @@ The heap is the median after mixed collections on the nine nodes that never rest
 | 30 to 45 | 2,024 | 2.53 | 626 |
 | 45 to 60 | 2,038 | 2.86 | 756 |
 | 60 to 75 | 2,056 | 2.85 | 628 |
-| 75 to 89 | 2,031 | 2.96 | 696 |
+| 75 to 90 | 2,031 | 2.96 | 696 |
+| 90 to 105 | 2,057 | 2.80 | 605 |
+| 105 to 120 | 2,092 | 2.93 | 691 |
 
 The disks grow for half an hour after the first keys expire, because an index run covered 29 minutes and is deleted only when all its keys have expired.
+The heap's rise of 4% was not diagnosed.
+
+### The final check
+
+`bench` counts a lookup's 424 as a violation, and then leaves that saga out of the expected balances, which can add further ones. Its five generators asked for about 100,000 archived
+keys within a minute or two, while `restore` read from the same store. It keeps only each generator's first 50 messages, so a wrong answer among the others cannot be ruled out. **Not fixed.**
