@@ -288,3 +288,46 @@ stall. Two remarks are untested. After a gap, an owner requests 16,384 messages 
 owner keeps its unproposed messages in memory until it owns the shard again.
 
 Not covered: TLS, separate machines, a full-size cluster, a limited history period, and P10 beyond `runaway_bank`.
+
+## Check on separate machines with deep audits under load
+
+A model that had written none of the code ran 5 x 3 machines of 4 cores and a fixed 5 GiB heap, with `wan` delays, 0.1% loss, MTU 1500 and TLS. Five
+generators sent `peak` at 60,000/s to 40 M accounts, and read back 5%. `verify --cluster --seed 9201 --rate 40` recorded beside them, which includes a deep audit
+every 2 s. It had no `--outage-s`. Instead, the fault times were appended to its history, so that the unchanged checks cover P7 and P12, and count P2's 30 s from the restart.
+
+**The hosts were oversubscribed.** In the first run the machines averaged 0.15 to 2.08 cores of CPU steal, five of them more than one. No run was discarded or repeated on the same build.
+
+### First run: `7006193a`, 23 minutes
+
+Failed requests are the 429, 503 and 504 results in the metrics of the other sites' nodes, until at least 13 s after the recovery.
+
+| Fault | Result |
+|---|---|
+| s2 cut off for 25 s | No failed request |
+| s4 loses power and its witnesses, and returns after 30 s | No failed request |
+| s1 paused for 25 s | **P12 failed** at the return: 32,932 failed requests |
+| One node's disk has 400 MB left; one node has 200 ms more delay | No failed request |
+| One node loses 20% of its packets for 25 s | **P12 failed:** 710,138. Nodes of two other sites had 2.45 cores of steal. Then the goodput collapsed to 7,000/s, with 2.5 M misses. |
+| One participant offers 300,000 writes/s for 20 s | **P10 failed:** the others had 28,711 misses, and 2.6 M in a collapse of 40 s afterwards |
+| Total power loss, s2 stays down | The oldest saga ended 20 s after the last node's start. Half of the nodes had started 5 s earlier. **P12 failed** when s2 returned: 1.9 M. |
+| Total power loss, s4 stays down | **P2 failed:** the oldest saga ended 55 s after the restart. The return of s4 caused no failed request. |
+| s2 and a node of s4 killed and wiped | All were ready 2 minutes after their start, with 736 misses |
+| None, twice | 60,000 misses; and 2.2 M in the last minute, which began just after a build was copied to the machines |
+
+**The collapses.** In the three that were examined, each node turned slow while its free disk space fell by 100 to 300 MB/s. Every node then mapped 0.5 to 2.7 GiB of scratch files, which hold
+the page copies of deep audits. One volume had 138 MB left, and 1,390 requests got `capacity_exceeded`. `e6c282b7` removes those copies.
+
+**The 55 s.** One node had replayed its logs after 22 s and owned 14 shards. It then became degraded and gave up all of them, while their other replicas still had 530,000 to
+750,000 entries to replay per node. The last of those shards had an owner again 31 s later.
+
+The record has 194,044 requests, besides the final reads, and 55,090 transfers. All five generators finished their checks of 10.9 M keys and 1.8 M balances.
+
+| Promise | Result |
+|---|---|
+| P1, P3, P5, P6, P8, P9 and the payment rules | Passed. Every generator's audit balanced. |
+| P2 | **Failed** 10 times in the record. The generators counted 737 violations. They keep 250 messages, all of late sagas, so another kind among the rest is not excluded. |
+| P4 | **Failed** 42 times. The listed ones are from the second total power loss. |
+| P7 | Passed. The cut-off site answered 647 of its 670 requests with 503. |
+| P10 | **Failed** for the other participants. No node exited by itself or logged an error. |
+| P11 | Not covered, except that no recorded transfer or entry disappeared |
+| P12 | **Failed** in 3 of 8 faults and returns, 202 times in the record |
