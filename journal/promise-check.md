@@ -331,3 +331,23 @@ The record has 194,044 requests, besides the final reads, and 55,090 transfers. 
 | P10 | **Failed** for the other participants. No node exited by itself or logged an error. |
 | P11 | Not covered, except that no recorded transfer or entry disappeared |
 | P12 | **Failed** in 3 of 8 faults and returns, 202 times in the record |
+
+### Second run: the code of `8205f0e2`, 8 minutes of full load
+
+This build has `e6c282b7`, and differs from `8205f0e2` only in formatting and a test. It ran on the same machines with new data. **The steal was higher:** 1.1 cores per machine
+against 0.76, and 2.0 to 2.3 on three machines. The cluster had 32,000 misses in the 87 s before the first fault, so the run does not separate the faults from the steal.
+
+| Fault | Result |
+|---|---|
+| s1 paused for 25 s | **P12 failed** with 38 refusals at s5, about 20 s after the return |
+| One node loses 20% of its packets for 25 s | **P12 failed:** 271,941 |
+| One participant offers 300,000 writes/s for 20 s | **P10 failed:** the banks of `peak` had 706,000 misses. One with 500/s had none, but waited up to 10 s. |
+| Total power loss, s4 stays down | The oldest saga ended about 27 s after the restart. **P12 failed** when s4 returned: 740,610. |
+
+No volume lost space to scratch files, and the worst 5 s of the flood had a goodput of 31,000/s. Nothing in this build addresses the hand-over that caused the 55 s.
+
+The method had two flaws. Two generators started early, and were paused for 40 s before the first fault so that the others could create their accounts. The flood's generator was
+still reading back 5.7 M keys at the power loss and for the first 18 s of the return, so the cluster had not recovered before either.
+
+**Not covered.** The second run had no partition, wiped disk, slow or full node. Neither had an archive, a limited history period, other floods than writes, clock jumps, hung threads,
+the shipped clients, or machines without steal.
