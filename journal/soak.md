@@ -145,3 +145,9 @@ The heap's rise of 4% was not diagnosed.
 
 `bench` counts a lookup's 424 as a violation, and then leaves that saga out of the expected balances, which can add further ones. Its five generators asked for about 100,000 archived
 keys within a minute or two, while `restore` read from the same store. It keeps only each generator's first 50 messages, so a wrong answer among the others cannot be ruled out. **Not fixed.**
+
+### The restore
+
+Five separate clients each recorded two transfers a second, with their keys and results, throughout the run. `restore` began when the load had ended, on a machine that read only the archive and its key file.
+Three minutes later, before any restored node started, all old nodes were killed and their data was deleted. The archive's newest cut was then 7 s old.
+The check compares whole results: it repeats each request of the last hour with its key, and reads every transfer by id. The keys of older transfers were not found, as expected.
