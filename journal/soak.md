@@ -150,4 +150,7 @@ keys within a minute or two, while `restore` read from the same store. It keeps 
 
 Five separate clients each recorded two transfers a second, with their keys and results, throughout the run. `restore` began when the load had ended, on a machine that read only the archive and its key file.
 Three minutes later, before any restored node started, all old nodes were killed and their data was deleted. The archive's newest cut was then 7 s old.
-The check compares whole results: it repeats each request of the last hour with its key, and reads every transfer by id. The keys of older transfers were not found, as expected.
+The check compares whole results: it repeats each request of the last hour with its key, and reads every transfer by id. The keys of older transfers were not found, as expected. Of the 100 within 5 s of their expiry, half were.
+Four transfers that ended just after the cut completed in the restored cluster too, one of them with different `steps`. The 761 later ones were absent.
+
+The documented latency is that of 10 concurrent readers. With 450, the median read took 1.7 to 2.2 s and the slowest 6.7 s, without an error.
