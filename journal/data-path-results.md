@@ -42,6 +42,21 @@ On 12fcc929, one run at 330,000/s gave 433 / 648. With an archive it gave 504 / 
 In [Performance](../docs/performance.md), the rows for 12 cores, `instant`, `storm` and the flood of decisions are from 67f5dda6; `hot-payee`, the flood of entry pages and the
 export from 12fcc929; the archive from 9f4ea91f; and the others at 60,000/s and `hot-payer` from 8425fdbe.
 
+## After the corrections for long cycles
+
+`peak` at 350,000/s with 40 M accounts for 20 s, alternating, with no miss. The first run of 08c8b287 reached the 135 s limit of the measurement before it reported.
+
+| Commit | Run 1 | Run 2 | Run 3 | CPU per saga, µs | Written; retained, B |
+|---|---|---|---|---|---|
+| 08c8b287 | No result | 387 / 519 | 393 / 534 | 71.3, 71.4 | 157; 85 |
+| 78baa84e | 404 / 531 | 396 / 533 | 394 / 520 | 72.1, 71.5, 71.4 | 160 to 165; 85 |
+
+The builds do not differ. Checkpoints became twice as frequent afterwards, and `peak` was not repeated at that size.
+The rows for `storm` and the step from idle are single runs of 5a846cde. Another `storm` and a `zombie` run reached the measurement's 125 s limit before they reported.
+
+Five runs on 12 cores of a host that other work kept busy had a p99 of 858 (with 14 owner changes) and 487 ms on 08c8b287, and of 517 and 528 ms on 787287e8. The last had 108,552 misses while the shared disk stalled.
+Fixed intervals of 6, 9 and 13 ms, and separate threads, did not beat the policy at 340,000/s in one alternating run.
+
 ## Where a node's time goes
 
 A profile of three nodes of f51e4855 under `peak` at 240,000/s, with 26,445 samples.
