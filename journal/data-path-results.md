@@ -57,10 +57,11 @@ The rows for `storm` and the step from idle are single runs of 5a846cde. Another
 Five runs on 12 cores of a host that other work kept busy had a p99 of 858 (with 14 owner changes) and 487 ms on 08c8b287, and of 517 and 528 ms on 787287e8. The last had 108,552 misses while the shared disk stalled.
 Fixed intervals of 6, 9 and 13 ms, and separate threads, did not beat the policy at 340,000/s in one alternating run.
 
-## A regression
+## A possible regression
 
 On one host, `peak` at 280,000/s for 60 s gave 454 / 604, 441 / 593 and 445 / 605 on 8205f0e2, at 89 to 91 µs per saga. A 40 s run of 08c8b287 directly afterwards gave 366 / 488 at 81 µs.
-Steal was at most 0.5 cores. The cause is not isolated. It probably follows 78baa84e; the candidates are the JVM options of 9849c6eb, the routing of b8480896 and the halved checkpoint interval.
+A 25 s run of 8205f0e2 then gave 369 / 502 at 78 µs. It was meant to override two JVM options, but the defaults came later on the command line and still applied.
+Steal was at most 0.6 cores. So the host's speed may have changed. If the code is the cause, the candidates are the JVM options of 9849c6eb, the routing of b8480896 and the halved checkpoint interval.
 
 ## Where a node's time goes
 
