@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code audit} command. */
-@Command(name = "audit", description = "Check that money is conserved. Exits with 3 on a mismatch.")
+@Command(
+        name = "audit",
+        description = "Check that money is conserved. Exits with 3 on a mismatch or an unresolved loss.")
 public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private ApiInvocation api = new ApiInvocation();
@@ -23,7 +25,13 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        return api.runOperation(client -> client.getAudit(deep), ResultTables::formatAudit, Audit::conservesMoney);
+        return api.runOperation(client -> client.getAudit(deep), ResultTables::formatAudit, AuditCommand::hasPassed);
+    }
+
+    /** A lost debit and a lost credit of one amount cancel in the totals. */
+    private static boolean hasPassed(Audit audit) {
+        return audit.conservesMoney()
+                && (audit.losses() == null || audit.losses().count() == 0);
     }
 
     @Command(name = "log", description = "List the operators' writes and the backups, newest first.")
