@@ -24,7 +24,7 @@ final class Recovery {
      */
     private static final long ABSENT_SITE_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
 
-    /** The same wait, while the node of that site runs and loads its checkpoints. */
+    /** The same wait, while the node of that site runs and loads its checkpoints, or is connected and does not reply. */
     private static final long STARTING_SITE_TIMEOUT_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     private static final long FETCH_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
@@ -198,9 +198,12 @@ final class Recovery {
         boolean permitted = forced
                 || (quorum == RecoveryQuorum.PROBABLE
                         && node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos()));
+        // A probable quorum needs no further reply, whereas a forced one can lose what a silent peer has.
+        boolean repliesTimedOut =
+                quorum == RecoveryQuorum.PROBABLE && node.time.hasElapsed(phaseStartNanos, STARTING_SITE_TIMEOUT_NANOS);
         return permitted
                 && replies.size() + 1 >= QUORUM_SIZE
-                && IntStream.range(0, SITE_COUNT).noneMatch(this::isReplyExpected);
+                && (repliesTimedOut || IntStream.range(0, SITE_COUNT).noneMatch(this::isReplyExpected));
     }
 
     private long getAbsentSiteTimeoutNanos() {

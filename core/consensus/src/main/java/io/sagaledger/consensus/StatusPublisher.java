@@ -33,8 +33,14 @@ final class StatusPublisher {
                 state.getRole(),
                 followerLease.getLeaderSite() != NodeIds.NONE,
                 followerLease.getReleasedTerm(),
-                monitor.updateHealth(),
+                updateHealth(),
                 state.members.countConnectedSites());
+    }
+
+    /** A recovering peer waits for the reply of this replica unless it learns of the stalled disk, which a recovery must not hide. */
+    private Health updateHealth() {
+        Health health = monitor.updateHealth();
+        return state.node.wal.isStalled() ? Health.DISK_STALLED : health;
     }
 
     GroupStatus createStatus(@Nullable Leadership leadership) {
@@ -48,7 +54,7 @@ final class StatusPublisher {
         }
 
         // Until the end of a recovery is durable, a power loss makes this replica count as lost again.
-        Health health = state.isDiskStateDurable() ? summary.health() : Health.RECOVERING;
+        Health health = state.isDiskStateDurable() && !state.isRecovering() ? summary.health() : Health.RECOVERING;
         int localSiteMask = 1 << state.node.site;
         return new GroupStatus(
                 state.getTerm(),

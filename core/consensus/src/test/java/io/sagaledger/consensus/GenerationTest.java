@@ -259,4 +259,30 @@ class GenerationTest {
                 .map(node -> node.delivered.get(0))
                 .containsOnly(members.get(2).delivered.get(0));
     }
+
+    @Test
+    void continuesWithoutARecoveringSiteWhoseDiskHangs() {
+        cluster.commitEntries(0, 5);
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        members.getLast().diskStalledUntilMillis = Long.MAX_VALUE;
+
+        assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(6_000);
+
+        assertThat(members.getLast().statuses.get(0).recovering()).isTrue();
+        members.getLast().diskStalledUntilMillis = 0;
+        checkProgress();
+    }
+
+    @Test
+    void continuesWithoutAConnectedSiteThatNeverReplies() {
+        cluster.commitEntries(0, 5);
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        cluster.dropsDataFrame = (source, _, frame) -> source == 4
+                && Frame.decode(frame).envelopes().stream()
+                        .anyMatch(envelope -> envelope.message() instanceof Message.RecoveryReply);
+        members.getLast().syncDelayMillis = 1_500;
+
+        cluster.runUntil(() -> !members.getFirst().statuses.isEmpty()
+                && !members.getFirst().statuses.get(0).recovering());
+    }
 }
