@@ -4,16 +4,22 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.sagaledger.consensus.Generations;
+import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -22,15 +28,21 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.Operation;
 import io.sagaledger.simulator.network.Link;
+import io.sagaledger.simulator.runtime.Nanos;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -39,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
 class ForcedRecoveryScenarioTest {
@@ -329,5 +342,171 @@ class ForcedRecoveryScenarioTest {
                 .containsExactly(
                         Scenario.OPENING_BALANCE + expectedOnRolledBackShard,
                         Scenario.OPENING_BALANCE + expectedOnIntactShard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesCreditedTransferWhoseRepeatedVerdictPrecedesTheReconciliation(boolean changesOwner) {
+        ApprovalEndpoint endpoint = scenario.cluster.getApprovalEndpoint();
+        CreateTransfer request = startApprovingTransfer();
+        Runnable reconnect = isolateSurvivors();
+        approveTransfer(request);
+        endpoint.setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
+
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+        if (changesOwner) {
+            SimulatedNode owner = scenario.cluster.getLastLeader(0);
+            owner.crashProcess();
+            scenario.runFor(SECOND);
+            owner.startProcess();
+        }
+        scenario.runFor(30 * SECOND);
+        reconnectPayeeShard.run();
+
+        assertThat(readLosses().count()).isZero();
+        assertThat(findTransfer(request).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(scenario.getBalance("s3n2", request.account())).isEqualTo(Scenario.OPENING_BALANCE - 30);
+    }
+
+    @Test
+    void delaysFreezeThatWouldCompensateACreditedTransfer() {
+        CreateTransfer request = startApprovingTransfer();
+        Runnable reconnect = isolateSurvivors();
+        approveTransfer(request);
+
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+        assertThat(scenario.executeRequest("s3n1", createFreeze(rolledBack))).isInstanceOf(Response.Account.class);
+        scenario.awaitResponse(scenario.submitRequest("s3n1", createFreeze(request.account())));
+        reconnectPayeeShard.run();
+
+        assertThat(readLosses().count()).isZero();
+        assertThat(findTransfer(request).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delaysDecisionOnAHoldWhoseAcceptanceWasLost(boolean releasesAllHolds) {
+        scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.ofAbsent(), "secret"));
+        CreateTransfer request = scenario.createHold(scenario.createAccount(0, "bank"), intact, 400, 600_000);
+        Response.Transfer hold = scenario.executeTransfer("s1n2", request);
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", new AcceptHold(hold.id(), 300));
+
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+        scenario.awaitResponse(scenario.submitRequest(
+                "s3n1", releasesAllHolds ? new ReleaseHolds(0, "bank", 1) : new RejectHold(hold.id(), null)));
+        reconnectPayeeShard.run();
+
+        assertThat(readLosses().count()).isZero();
+        assertThat(findTransfer(request).capturedAmount()).isEqualTo(300);
+    }
+
+    @Test
+    void expiresHoldsThatDoNotDependOnTheUnreachableShard() {
+        scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 30_000));
+        CreateTransfer request = scenario.createHold(rolledBack, scenario.createAccount(1), 30, 5_000);
+        scenario.executeTransfer("s1n2", request);
+
+        recoverWithoutIntactShards(isolateSurvivors());
+        scenario.runFor(2 * SECOND);
+
+        assertThat(scenario.executeTransfer("s3n1", new FindTransfer(rolledBack, request.key(), true))
+                        .reason())
+                .isEqualTo(Reason.EXPIRED);
+    }
+
+    @Test
+    void refusesOtherRefundsUntilTheRefundThatLostItsDebitIsRetried() {
+        Response.Transfer original = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 500));
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", createRefund("s1n2", original, "lost", 400));
+        forceRecovery(reconnect);
+        assertThat(readLosses().count()).isOne();
+
+        assertThat(scenario.awaitError(scenario.submitRequest("s3n2", createRefund("s3n2", original, "other", 400))))
+                .isEqualTo(ErrorCode.INVALID_STATE);
+        Response.Transfer later = scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 600));
+        scenario.executeTransfer("s3n2", createRefund("s3n2", later, "later", 600));
+
+        scenario.executeTransfer("s3n2", createRefund("s3n2", original, "lost", 400));
+        assertThat(scenario.executeTransfer("s3n2", createRefund("s3n2", original, "other", 400))
+                        .reason())
+                .isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        scenario.executeTransfer("s3n2", createRefund("s3n2", original, "rest", 100));
+        assertBalanceChanges(0, 0);
+    }
+
+    @Test
+    void delaysRefundUntilItsShardHasReconciledWithThePayees() {
+        Response.Transfer original = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 500));
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", createRefund("s1n2", original, "lost", 500));
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+
+        // The original's shard can resume its channels first, and then reports the new generation.
+        var total = (Response.RefundTotal) scenario.executeRequest(
+                "s3n1",
+                GetRefundTotal.of(original, scenario.getStatus("s3n1", 0).epoch()));
+        scenario.submitRequest("s3n1", createRefund(original, total, "other", 500));
+        scenario.runFor(100 * Nanos.MILLISECOND);
+        reconnectPayeeShard.run();
+
+        readLosses();
+        scenario.runFor(10 * SECOND);
+        assertBalanceChanges(500, 0);
+    }
+
+    private CreateRefund createRefund(String node, Response.Transfer original, String key, long amount) {
+        var read = (Response.RefundOriginal) scenario.executeRequest(node, new GetRefundOriginal(original.id(), true));
+        var total = (Response.RefundTotal)
+                scenario.executeRequest(node, GetRefundTotal.of(original, read.payeeGeneration()));
+        return createRefund(original, total, key, amount);
+    }
+
+    private static CreateRefund createRefund(
+            Response.Transfer original, Response.RefundTotal total, String key, long amount) {
+        return new CreateRefund(
+                original.payee(),
+                key,
+                original.payer(),
+                amount,
+                original.id(),
+                original.capturedAmount(),
+                original.steps().getLast().timeMillis(),
+                total,
+                null,
+                25_000);
+    }
+
+    private static UpdateAccount createFreeze(long account) {
+        return new UpdateAccount(account, AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION);
+    }
+
+    private CreateTransfer startApprovingTransfer() {
+        scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
+        scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.of(ApprovalEndpoint.URL), "secret"));
+        CreateTransfer request = new CreateTransfer(
+                scenario.createAccount(0, "bank"), "approving", intact, 30, 7_000, null, false, true);
+        scenario.submitRequest("s1n1", request);
+        return request;
+    }
+
+    private void approveTransfer(CreateTransfer request) {
+        ApprovalBatch.Line call =
+                scenario.cluster.getApprovalEndpoint().getCalls().getLast();
+        scenario.executeRequest(
+                "s1n2", new SubmitVerdict(call.task().id(), ApprovalRole.PAYER, true, call.epoch(), null));
+        assertThat(scenario.executeTransfer("s1n2", request).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    /** Returns once shard 0 has an owner again, with the action that lets it reach the shards of the second nodes. */
+    private Runnable recoverWithoutIntactShards(Runnable reconnectSurvivors) {
+        Runnable reconnect = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
+        forceRecovery(reconnectSurvivors);
+        scenario.runUntil(
+                () -> Generations.startsGeneration(
+                        0, scenario.getStatus("s3n1", 0).epoch()),
+                Scenario.TIMEOUT_NANOS);
+        return reconnect;
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,16 @@ public interface ChannelReconciler {
 
     /** The findings of one window, which ends before {@code endMillis}. */
     record Comparison(byte[] findings, long endMillis) {}
+
+    /**
+     * Returns whether {@code write} could contradict what a peer did for entries that this shard lost before {@code generation}, and so must wait.
+     *
+     * @param isUnreconciled selects the peers whose findings are not applied yet
+     */
+    boolean needsFindings(MachineRequest write, long generation, IntPredicate isUnreconciled);
+
+    /** Returns, by peer, the log time from which a timer could contradict that peer's findings, or {@link #END_OF_TIME}. */
+    long[] findFirstDependentDeadlines(long generation);
 
     /** Returns where the first window starts if one of the shards may have lost its entries after {@code divergenceMillis}. */
     long selectStartMillis(int peerShard, long divergenceMillis);

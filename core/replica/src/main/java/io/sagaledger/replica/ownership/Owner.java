@@ -9,7 +9,6 @@ import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
-import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.CommandSink;
@@ -41,6 +40,8 @@ final class Owner implements CallOwner {
 
     private static final int MAX_RECEIVED_COUNT = 64;
     private static final int MAX_TIMERS_PER_TICK = 1024;
+
+    /** A client's write that needs a reconciliation waits for this long after the start of the epoch, and is refused later. */
     private static final long RECONCILIATION_TIMEOUT_NANOS = 4_000_000_000L;
 
     private final HostContext context;
@@ -50,6 +51,10 @@ final class Owner implements CallOwner {
     private final EntryBuilder entry;
     private final long[] nextAcknowledgementNanosBySource;
     private final KeyDeduplicator keys;
+    private final ReconciliationGuard reconciliation;
+
+    /** Internal writes that wait for a reconciliation. The next owner would repeat the calls that they answer. */
+    private List<MachineRequest> blockedWrites = new ArrayList<>();
     /** By the id origin of a replica's writes, the highest fenced id. */
     private final TreeMap<Long, Long> fences = new TreeMap<>();
 
@@ -70,6 +75,7 @@ final class Owner implements CallOwner {
                 new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
         this.keys = new KeyDeduplicator(ports, entry, this::isFenced);
+        reconciliation = new ReconciliationGuard(ports);
         activateRequiredFeatureLevel();
     }
 
@@ -131,6 +137,9 @@ final class Owner implements CallOwner {
     private void admitWrite(ForwardedWrite forwarded, long keyHash) {
         if (mayHaveLostSettings() || isFenced(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+        } else if (reconciliation.blocksWrite(forwarded.write())) {
+            boolean timedOut = context.getNowNanos() - startNanos >= RECONCILIATION_TIMEOUT_NANOS;
+            ports.refuseWrite(forwarded, timedOut ? ForwardRefusal.DESTINATION_BLOCKED : ForwardRefusal.UNAVAILABLE);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
@@ -186,6 +195,10 @@ final class Owner implements CallOwner {
 
     @Override
     public void addInternalWrite(MachineRequest write) {
+        if (reconciliation.blocksWrite(write)) {
+            blockedWrites.add(write);
+            return;
+        }
         entry.addWrite(CommandSink.NO_ORIGIN, 0, Principal.OPERATOR, write);
         proposeIfFull();
     }
@@ -228,8 +241,13 @@ final class Owner implements CallOwner {
     }
 
     void onTick() {
+        if (reconciliation.removeReconciledPeers()) {
+            List<MachineRequest> writes = blockedWrites;
+            blockedWrites = new ArrayList<>();
+            writes.forEach(this::addInternalWrite);
+        }
         if (hasLease()
-                && !isAwaitingReconciliation()
+                && !reconciliation.blocksTimers(context.getClusterTimeMillis())
                 && ports.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
             entry.addTimers(epoch, MAX_TIMERS_PER_TICK);
         }
@@ -239,18 +257,6 @@ final class Owner implements CallOwner {
     private boolean mayHaveLostSettings() {
         return ports.replica().getShard() == context.getTopology().sharding().getControlShard()
                 && ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
-    }
-
-    /**
-     * Returns whether this epoch has just started a generation, and peers may be about to report what the lost entries did. Until then a
-     * timer could compensate work that was done.
-     */
-    private boolean isAwaitingReconciliation() {
-        ChannelSuspensions suspensions = ports.state().get().getChannels().getSuspensions();
-        int peer = suspensions.findSuspendedPeer(0);
-        return peer >= 0
-                && suspensions.getPosition(peer).generation() == epoch
-                && context.getNowNanos() - startNanos < RECONCILIATION_TIMEOUT_NANOS;
     }
 
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */

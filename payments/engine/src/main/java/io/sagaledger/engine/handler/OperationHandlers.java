@@ -3,8 +3,10 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.OperationSpec;
@@ -74,6 +76,7 @@ public final class OperationHandlers {
 
     private final Authorizer authorizer;
     private final CapacityGuard capacity;
+    private final LossTable losses;
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
     private final AuditLog auditLog;
@@ -83,6 +86,7 @@ public final class OperationHandlers {
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
         authorizer = new Authorizer(state);
         capacity = state.capacity;
+        this.losses = state.losses;
         this.keys = keys;
         fencedWrites = new FencedWrites(state, history, this::executeRequest);
         auditLog = new AuditLog(state, history);
@@ -202,9 +206,12 @@ public final class OperationHandlers {
         return problem == null ? scope.resolveRetry(principal, write) : new ApplyResult.Ready(problem);
     }
 
-    /** Returns the problem of a write for which the shard lacks capacity, or null. A problem of authorization takes precedence. */
+    /** Returns the problem of a write for which the shard lacks capacity or a refund total, or null. A problem of authorization takes precedence. */
     public Response.@Nullable Problem checkCapacity(Principal principal, Request write, int unappliedCount) {
         Response.Problem problem = capacity.checkWrite(principal, write, unappliedCount);
+        if (problem == null && !losses.isEmpty() && write instanceof CreateRefund refund) {
+            problem = LostDebits.checkRefund(refund, keys.hashKey(refund), losses);
+        }
         return problem == null ? null : Objects.requireNonNullElse(authorizer.checkAccess(principal, write), problem);
     }
 }

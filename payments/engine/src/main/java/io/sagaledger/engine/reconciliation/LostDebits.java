@@ -5,22 +5,52 @@ import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
+import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.replica.machine.ApplyResult;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the retry of a transfer whose debit was lost and which the operator has booked. */
+/** Decides the new payments that may repeat a transfer whose debit was lost. */
 public final class LostDebits {
 
     private static final Response.Problem BOOKING_IN_PROGRESS = new Response.Problem(
             ErrorCode.OVERLOADED,
             "The operator is resolving the lost transfer with this key. The request had no effect.");
 
+    private static final Set<Loss.State> UNCOUNTED_STATES =
+            EnumSet.of(Loss.State.OPEN, Loss.State.BOOKING, Loss.State.BOOKED);
+
     private LostDebits() {}
+
+    /**
+     * Returns why the total of the original of {@code refund} is unknown, or null. A credit does not name an original, so each later one to the
+     * same account can be its refund, which the total lacks until that is retried.
+     */
+    public static Response.@Nullable Problem checkRefund(CreateRefund refund, long keyHash, LossTable losses) {
+        List<Losses.Transfer> candidates = losses.streamMissingDebits(refund.payee())
+                .filter(loss -> UNCOUNTED_STATES.contains(loss.state()))
+                .map(Loss::transfer)
+                .filter(credit -> credit.amount() <= refund.originalCapturedAmount()
+                        && credit.timeMillis() >= refund.originalFinishedAtMillis())
+                .toList();
+        boolean retriesCandidate = candidates.stream()
+                .anyMatch(credit -> credit.id().keyHash() == keyHash && credit.amount() == refund.amount());
+        if (candidates.isEmpty() || retriesCandidate) {
+            return null;
+        }
+        return new Response.Problem(
+                ErrorCode.INVALID_STATE,
+                "transfer id=%s may have a refund that lost its debit in a forced recovery. Retry the earlier refunds with their keys first, or send a transfer instead"
+                        .formatted(refund.original().toApiString()));
+    }
 
     /** Answers a new {@code saga} that retries a loss which the operator has booked, without moving money. Returns null for any other. */
     public static @Nullable ApplyResult answerBookedRetry(Saga saga, MachineState state, HistoryAppender history) {

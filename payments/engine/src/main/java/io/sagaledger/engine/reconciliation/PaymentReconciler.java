@@ -13,6 +13,7 @@ import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
@@ -20,12 +21,14 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.MachineRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -47,6 +50,16 @@ public final class PaymentReconciler implements ChannelReconciler {
         this.state = state;
         this.engine = engine;
         context = state.context;
+    }
+
+    @Override
+    public boolean needsFindings(MachineRequest write, long generation, IntPredicate isUnreconciled) {
+        return new UnreconciledSagas(state, generation).needsFindings((Request) write, isUnreconciled);
+    }
+
+    @Override
+    public long[] findFirstDependentDeadlines(long generation) {
+        return new UnreconciledSagas(state, generation).findFirstDeadlines();
     }
 
     @Override

@@ -33,6 +33,9 @@ public final class LossTable {
     /** By the hash of the transfer's key, under which a retry finds them. */
     private final ScratchTable<Loss> losses;
 
+    /** By payee, the id of each loss that has had a missing debit since the table was loaded. It is not replicated state. */
+    private final ScratchTable<TransferId> missingDebitIds;
+
     private final Map<String, Long> missingAmounts = new TreeMap<>();
     private final List<Losses.Gap> gaps = new ArrayList<>();
     /** The peers whose findings are being logged. A credit that was reused meanwhile could be logged again. */
@@ -48,6 +51,7 @@ public final class LossTable {
 
     public LossTable(MachineContext context, ScratchSpace space) {
         losses = new ScratchTable<>(space, Loss::writeTo, Loss::readFrom);
+        missingDebitIds = new ScratchTable<>(space, TransferId::writeTo, TransferId::readFrom);
         this.context = context;
     }
 
@@ -89,6 +93,14 @@ public final class LossTable {
             }
         }
         return null;
+    }
+
+    /** Returns the losses whose credit to {@code payee} has survived its debit. */
+    public Stream<Loss> streamMissingDebits(long payee) {
+        return missingDebitIds.listValues(payee).stream()
+                .map(id -> findLoss(id, true))
+                .filter(Objects::nonNull)
+                .filter(loss -> loss.transfer().payee() == payee);
     }
 
     /** Returns the listed losses, for reading on any thread. Their order can differ between replicas. */
@@ -155,6 +167,11 @@ public final class LossTable {
             losses.addValue(keyHash, Objects.requireNonNull(next));
         } else {
             losses.replaceValue(keyHash, previous, next);
+        }
+        if (next != null
+                && next.transfer().debitMissing()
+                && (previous == null || !previous.transfer().equals(next.transfer()))) {
+            missingDebitIds.addValue(next.transfer().payee(), next.transfer().id());
         }
         sentRepeatCount += countSentRepeats(next) - countSentRepeats(previous);
     }

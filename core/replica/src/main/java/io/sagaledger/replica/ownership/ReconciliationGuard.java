@@ -1,0 +1,63 @@
+package io.sagaledger.replica.ownership;
+
+import io.sagaledger.replica.channel.ChannelSuspensions;
+import io.sagaledger.replica.machine.ChannelReconciler;
+import io.sagaledger.replica.machine.MachineRequest;
+import java.util.BitSet;
+
+/**
+ * Tells an owner which work must wait until peers have reported what the shard's lost entries did. A generation starts only with an epoch, so
+ * the set of those peers only shrinks while an owner exists.
+ */
+final class ReconciliationGuard {
+    /** Exceeds the time by which a timer's entry can be logged after the owner has added it. */
+    private static final long TIMER_MARGIN_MILLIS = 5_000;
+
+    private final OwnerPorts ports;
+    private final BitSet unreconciledPeers = new BitSet();
+    private final long generation;
+    private final long[] firstDeadlineMillisByPeer;
+
+    ReconciliationGuard(OwnerPorts ports) {
+        this.ports = ports;
+        ChannelSuspensions suspensions = getSuspensions();
+        int firstPeer = suspensions.findSuspendedPeer(0);
+        generation = firstPeer < 0 ? 0 : suspensions.getPosition(firstPeer).generation();
+        for (int peer = firstPeer; generation > 0 && peer >= 0; peer = suspensions.findSuspendedPeer(peer + 1)) {
+            unreconciledPeers.set(peer);
+        }
+        firstDeadlineMillisByPeer =
+                generation == 0 ? new long[0] : getReconciler().findFirstDependentDeadlines(generation);
+    }
+
+    /** Returns whether a peer has been reconciled since the previous call. */
+    boolean removeReconciledPeers() {
+        boolean removed = false;
+        for (int peer = unreconciledPeers.nextSetBit(0); peer >= 0; peer = unreconciledPeers.nextSetBit(peer + 1)) {
+            if (!getSuspensions().isSuspended(peer)) {
+                unreconciledPeers.clear(peer);
+                removed = true;
+            }
+        }
+        return removed;
+    }
+
+    boolean blocksWrite(MachineRequest write) {
+        return !unreconciledPeers.isEmpty() && getReconciler().needsFindings(write, generation, unreconciledPeers::get);
+    }
+
+    /** Timers fire in deadline order, so one that must wait delays all others. */
+    boolean blocksTimers(long nowMillis) {
+        return !unreconciledPeers.isEmpty()
+                && unreconciledPeers.stream()
+                        .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS);
+    }
+
+    private ChannelSuspensions getSuspensions() {
+        return ports.state().get().getChannels().getSuspensions();
+    }
+
+    private ChannelReconciler getReconciler() {
+        return ports.getMachine().getChannelReconciler();
+    }
+}

@@ -1,0 +1,98 @@
+package io.sagaledger.engine.reconciliation;
+
+import io.sagaledger.engine.saga.PartyFilter;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.replica.machine.ChannelReconciler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the sagas that may have passed their pivot in lost entries. Nothing may end them before their peers have reported. */
+record UnreconciledSagas(MachineState state, long generation) {
+    /** See {@link ChannelReconciler#needsFindings}. */
+    boolean needsFindings(Request write, IntPredicate isUnreconciled) {
+        return switch (write) {
+            case FencedWrite fenced -> needsFindings(fenced.write(), isUnreconciled);
+            // A lost refund is missing from the total of its original.
+            case CreateRefund refund -> isUnreconciled.test(getShard(refund.payee()));
+            case SubmitVerdict _, AcceptHold _, RejectHold _, VoidHold _ ->
+                dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
+            case UpdateAccount update
+            when update.status() != null && update.status() != AccountStatus.OPEN ->
+                listUndecidedSagas(update.account()).stream().anyMatch(saga -> dependsOn(saga, isUnreconciled));
+            case ReleaseHolds release -> hasDependentHold(release.participant(), isUnreconciled);
+            default -> false;
+        };
+    }
+
+    /** See {@link ChannelReconciler#findFirstDependentDeadlines}. */
+    long[] findFirstDeadlines() {
+        long[] deadlines = new long[state.context.getSharding().getGroupCount()];
+        Arrays.fill(deadlines, ChannelReconciler.END_OF_TIME);
+        for (int slot = 1; slot < state.sagas.getSlotLimit(); slot++) {
+            Saga saga = state.sagas.findBySlot(slot);
+            if (saga != null && saga.isBeforePivot()) {
+                streamPeers(saga)
+                        .forEach(peer -> deadlines[peer] = Math.min(deadlines[peer], saga.getDeadlineMillis()));
+            }
+        }
+        return deadlines;
+    }
+
+    /** Returns the sagas that a freeze of {@code payer} ends. */
+    private List<@Nullable Saga> listUndecidedSagas(long payer) {
+        List<@Nullable Saga> sagas = new ArrayList<>();
+        state.sagas.forEachApprovingSaga(payer, sagas::add);
+        state.groups.listUndecidedBranchesOf(payer).stream()
+                .flatMap(branch -> branch.listStatuses().stream())
+                .forEach(status -> sagas.add(state.sagas.findById(status.id())));
+        return sagas;
+    }
+
+    private boolean hasDependentHold(String participantName, IntPredicate isUnreconciled) {
+        Settings.Participant participant =
+                state.settings.getSettings().participants().get(participantName);
+        boolean[] found = {false};
+        if (participant != null) {
+            var filter = new PartyFilter(PartyFilter.ANY, participant.id(), false);
+            var _ = state.sagas.scanHolds(1, filter, Long.MAX_VALUE, slot -> {
+                found[0] = dependsOn(state.sagas.loadSaga(slot), isUnreconciled);
+                return !found[0];
+            });
+        }
+        return found[0];
+    }
+
+    private boolean dependsOn(@Nullable Saga saga, IntPredicate isUnreconciled) {
+        return saga != null && streamPeers(saga).anyMatch(isUnreconciled);
+    }
+
+    /** Returns the shards that can know more of {@code saga} than this one. Any account shard can know the commit of a group. */
+    private IntStream streamPeers(Saga saga) {
+        if (saga.getSequence() > generation * MachineState.SEQUENCES_PER_MILLISECOND) {
+            return IntStream.empty();
+        }
+        return saga.getDefinition().isLeg()
+                ? IntStream.range(0, state.context.getSharding().shardCount())
+                : IntStream.of(getShard(saga.getPayee()));
+    }
+
+    private int getShard(long account) {
+        return state.context.getSharding().getShard(account);
+    }
+}
