@@ -2,23 +2,19 @@ package io.sagaledger.client;
 
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The work of a composed stage: that of the previous stage, then the operation that {@code function} starts. */
 final class ComposedWork<T, U> implements CancellableWork, Function<T, CompletionStage<U>> {
-    private enum State {
-        WAITING,
-        CANCELLED,
-        /** The function may have submitted an operation that is not known yet. */
-        RUNNING,
-        RETURNED
-    }
-
     private final CancellableWork previousWork;
     private final Function<? super T, ? extends CompletionStage<U>> function;
-    private State state = State.WAITING;
+    private boolean started;
+    /** Null until {@link #stopAttempts} is called. */
+    private @Nullable StopResult stopResult;
+
     private volatile @Nullable CancellableWork nextWork;
 
     ComposedWork(CancellableWork previousWork, Function<? super T, ? extends CompletionStage<U>> function) {
@@ -29,27 +25,39 @@ final class ComposedWork<T, U> implements CancellableWork, Function<T, Completio
     @Override
     public CompletionStage<U> apply(T input) {
         synchronized (this) {
-            if (state == State.CANCELLED) {
+            if (stopResult == StopResult.MAY_HAVE_EFFECT) {
+                throw new CompletionException(SagaledgerException.createOutcomeUnknown(
+                        "The chain was cancelled after an earlier stage that may have taken effect.", null));
+            }
+            if (stopResult != null) {
                 throw new CancellationException();
             }
-            state = State.RUNNING;
+            started = true;
         }
         CompletionStage<U> nextStage = function.apply(input);
-        synchronized (this) {
-            nextWork = nextStage instanceof OperationFuture<U> future ? future.getWork() : null;
-            state = State.RETURNED;
+        if (nextStage instanceof OperationFuture<U> future) {
+            boolean stopped;
+            synchronized (this) {
+                nextWork = future.getWork();
+                stopped = stopResult != null;
+            }
+            if (stopped) {
+                future.cancel(false);
+            }
         }
         return nextStage;
     }
 
     @Override
-    public synchronized boolean stopAttempts() {
-        boolean previousHasNoEffect = previousWork.stopAttempts();
-        boolean nextHasNoEffect = nextWork == null ? state != State.RUNNING : nextWork.stopAttempts();
-        if (state == State.WAITING && previousHasNoEffect) {
-            state = State.CANCELLED;
+    public synchronized StopResult stopAttempts() {
+        StopResult result = previousWork.stopAttempts();
+        if (started) {
+            // A function that still runs, or that returned another kind of stage, can start any operation.
+            StopResult nextResult = nextWork == null ? StopResult.MAY_HAVE_EFFECT : nextWork.stopAttempts();
+            result = result == StopResult.MAY_HAVE_EFFECT ? result : nextResult;
         }
-        return previousHasNoEffect && nextHasNoEffect;
+        stopResult = result;
+        return result;
     }
 
     @Override

@@ -202,18 +202,18 @@ final class Operation<T> implements CancellableWork {
     }
 
     @Override
-    public synchronized boolean stopAttempts() {
+    public synchronized StopResult stopAttempts() {
         if (isWriteInFlight()) {
             phase = Phase.SENT_LAST_ATTEMPT;
-            return false;
+            return StopResult.MAY_HAVE_EFFECT;
         }
         if (mayHaveApplied || supersededWriteCount > 0) {
             failOperation(SagaledgerException.createOutcomeUnknown(
                     "The operation was cancelled after an attempt that may have taken effect.", null));
-            return false;
+            return StopResult.MAY_HAVE_EFFECT;
         }
         finishOperation(Phase.CANCELLED);
-        return true;
+        return phase == Phase.CANCELLED ? StopResult.CANCELLED : StopResult.ENDED_WITHOUT_EFFECT;
     }
 
     @Override

@@ -22,7 +22,7 @@ class OperationFuture<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new OperationFuture<>(work);
+        return new OperationFuture<>(new DependentWork(work));
     }
 
     @Override
@@ -30,7 +30,8 @@ class OperationFuture<T> extends CompletableFuture<T> {
         if (isDone()) {
             return isCancelled();
         }
-        boolean cancelled = work.stopAttempts() && super.cancel(mayInterruptIfRunning);
+        boolean cancelled = work.stopAttempts() != CancellableWork.StopResult.MAY_HAVE_EFFECT
+                && super.cancel(mayInterruptIfRunning);
         work.cancelFutures();
         return cancelled;
     }

@@ -154,4 +154,64 @@ class CancellationTest {
     private static CompletableFuture<Transfer> createTransfer(SagaledgerClient client, String key) {
         return client.createTransfer(new NewTransfer(key, 1, 2, 500));
     }
+
+    @Test
+    void cancelReturnsFalseWhileAComposedStageWaitsForAnotherFuture() throws Exception {
+        try (var node = new MockNode(request -> MockNode.COMPLETED);
+                var client = node.createClient()) {
+            var check = new CompletableFuture<Void>();
+            var read = client.getAccount(1);
+            read.join();
+            var composed = read.thenCompose(account -> check.thenCompose(passed -> createTransfer(client, "nested")));
+
+            assertThat(composed.cancel(true)).isFalse();
+
+            check.complete(null);
+            assertThat(composed.join().state()).isEqualTo(Transfer.State.COMPLETED);
+        }
+    }
+
+    @Test
+    void cancelReturnsFalseWhileAContinuationWaitsForItsTransfer() throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var readNode = new MockNode(request -> MockNode.COMPLETED);
+                var readClient = readNode.createClient();
+                var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var client = node.createClient()) {
+            var dependent = readClient
+                    .getAccount(1)
+                    .thenApplyAsync(
+                            account -> createTransfer(client, "blocking").join());
+            node.getRequests().take();
+
+            assertThat(dependent.cancel(true)).isFalse();
+
+            answer.countDown();
+            assertThat(dependent.join().state()).isEqualTo(Transfer.State.COMPLETED);
+        }
+    }
+
+    @Test
+    void lateCancellationPreventsTheNextOperationOfTheChain() throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var client = node.createClient()) {
+            var first = createTransfer(client, "first");
+            var composed = first.thenCompose(transfer -> createTransfer(client, "second"));
+            node.getRequests().take();
+
+            assertThat(composed.cancel(true)).isFalse();
+
+            answer.countDown();
+            assertThat(first.join().state()).isEqualTo(Transfer.State.COMPLETED);
+            assertThat(catchThrowable(composed::join))
+                    .as("failure of the chain")
+                    .isNotNull()
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            SagaledgerException.class,
+                            failure -> assertThat(failure.isOutcomeUnknown()).isTrue());
+            assertThat(node.getKeys()).isEmpty();
+        }
+    }
 }
