@@ -3,6 +3,7 @@ package io.sagaledger.approval;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -30,7 +31,12 @@ import org.slf4j.LoggerFactory;
 @Sharable
 final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApprovalHandler.class);
-    private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
+    /** Payers choose metadata keys, and the symbol table for canonical names fails on keys that collide. */
+    private static final JsonFactory JSON = new JsonFactoryBuilder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .rootValueSeparator("")
+            .build();
+
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
 
     private final SignatureVerifier verifier;

@@ -27,7 +27,9 @@ final class HttpVerdictSender implements VerdictSender {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
     private static final int MAX_ATTEMPTS = 10;
-    private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+    /** Every 5xx is retried too, which includes those of a reverse proxy. */
+    private static final Set<Integer> RETRYABLE_STATUSES = Set.of(408, 424, 429);
+
     /** After a 409 {@code stale_epoch} the new owner asks again, so nothing is left to do. */
     private static final Set<Integer> FINAL_STATUSES = Set.of(200, 409);
 
@@ -69,7 +71,9 @@ final class HttpVerdictSender implements VerdictSender {
         var _ = httpClient
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())
                 .whenComplete((response, failure) -> {
-                    boolean retryable = response == null || RETRYABLE_STATUSES.contains(response.statusCode());
+                    boolean retryable = response == null
+                            || response.statusCode() >= 500
+                            || RETRYABLE_STATUSES.contains(response.statusCode());
                     if (retryable && attemptIndex + 1 < MAX_ATTEMPTS) {
                         RETRY_EXECUTOR.execute(() -> sendAttempt(path, body, attemptIndex + 1));
                     } else if (response == null || !FINAL_STATUSES.contains(response.statusCode())) {

@@ -17,6 +17,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +51,16 @@ class ApprovalEndpointTest {
                 {"transfer_id":"a","verdict":"approved"}
                 {"transfer_id":"c","verdict":"declined"}
                 """);
+    }
+
+    @Test
+    void answersRequestWhoseMetadataKeysCollideInJacksonsSymbolTable() throws Exception {
+        String metadata = IntStream.range(0, 5000)
+                .mapToObj(number -> "\"invoice-line%04d%04d\":\"1\"".formatted(number, 9999 - number))
+                .collect(Collectors.joining(",", "{\"metadata\":{", "},"));
+        String body = createLine("approve", "a", 100).replace("{", metadata);
+
+        assertThat(postBatch(body, signBody(SECRET, body, 0)).body()).contains("approved");
     }
 
     @Test

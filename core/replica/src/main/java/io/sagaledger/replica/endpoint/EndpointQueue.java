@@ -49,6 +49,13 @@ final class EndpointQueue {
     private long nextPostNanos = Long.MIN_VALUE;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int purgeSize = MIN_PURGE_SIZE;
+    /**
+     * An endpoint may refuse every post that has a certain call. After a failure, resumed calls are therefore posted apart from new
+     * ones, and in numbers that halve with each failure, until that call delays no other.
+     */
+    private int resumedCallLimit = Integer.MAX_VALUE;
+
+    private boolean lastPostHadNewCalls;
 
     EndpointQueue(HostContext context, int participantId) {
         this.context = context;
@@ -82,8 +89,14 @@ final class EndpointQueue {
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ScheduledCall> calls = new ArrayList<>();
-            int resumedBytes = takeCalls(resumedCalls, maxResumedCalls, MAX_POST_BYTES / 2, calls);
-            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
+            boolean separating = resumedCallLimit < MAX_NEW_CALLS_PER_POST;
+            int resumedBytes = separating && !lastPostHadNewCalls && !newCalls.isEmpty()
+                    ? 0
+                    : takeCalls(resumedCalls, Math.min(maxResumedCalls, resumedCallLimit), MAX_POST_BYTES / 2, calls);
+            lastPostHadNewCalls = !separating || calls.isEmpty();
+            if (lastPostHadNewCalls) {
+                takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
+            }
             if (!calls.isEmpty()) {
                 postCalls(calls);
             }
@@ -157,11 +170,14 @@ final class EndpointQueue {
 
     private void onResponse(Post post, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
         backoffNanos = MIN_BACKOFF_NANOS;
+        resumedCallLimit =
+                resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());
         endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
     }
 
     private void onFailure(Post post) {
         endPost(post, _ -> false);
+        resumedCallLimit = Math.max(1, post.calls.size() / 2);
         // Concurrent posts that fail together count as one failure.
         if (nextPostNanos <= context.getNowNanos() + POST_INTERVAL_NANOS) {
             nextPostNanos = context.getNowNanos() + backoffNanos;

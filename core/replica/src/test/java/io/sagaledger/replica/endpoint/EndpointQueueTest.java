@@ -116,6 +116,60 @@ class EndpointQueueTest {
                 .containsExactly(new Call(1, 0));
     }
 
+    @Test
+    void deliversOtherCallsWhileTheEndpointRefusesEveryPostWithOneCall() {
+        List<EndpointCall> otherCalls = new ArrayList<>();
+        List<EndpointCall> deliveredCalls = new ArrayList<>();
+        var refusedCall = new Call(1, -1);
+        scheduler.addNewCall(owner, refusedCall);
+        for (int millis = 0; millis < 30_000; millis++) {
+            // The first calls share a post with refusedCall.
+            if (millis < 20_000 && millis % 2_000 == 0) {
+                for (int index = 0; index < 20; index++) {
+                    otherCalls.add(new Call(1, millis + index));
+                    scheduler.addNewCall(owner, otherCalls.getLast());
+                }
+            }
+            advanceTime(1);
+            for (Post post : posts) {
+                var calls = post.batch().lines().stream()
+                        .map(EndpointBatch.Line::call)
+                        .toList();
+                if (calls.contains(refusedCall)) {
+                    post.onFailure().run();
+                } else {
+                    deliveredCalls.addAll(calls);
+                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                }
+            }
+            posts.clear();
+        }
+
+        assertThat(deliveredCalls).containsExactlyInAnyOrderElementsOf(otherCalls);
+    }
+
+    @Test
+    void deliversABacklogInFullPostsAfterAnOutage() {
+        for (int number = 0; number < 10_000; number++) {
+            scheduler.addNewCall(owner, new Call(1, number));
+        }
+        int deliveredCount = 0;
+        for (int millis = 0; millis < 63_000; millis++) {
+            advanceTime(1);
+            for (Post post : posts) {
+                if (millis < 60_000) {
+                    post.onFailure().run();
+                } else {
+                    deliveredCount += post.batch().lines().size();
+                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                }
+            }
+            posts.clear();
+        }
+
+        assertThat(deliveredCount).isEqualTo(10_000);
+    }
+
     private void advanceTime(int millis) {
         for (int step = 0; step < millis; step++) {
             nowNanos += 1_000_000;

@@ -25,6 +25,7 @@ import io.netty.util.concurrent.Future;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.EventLoops;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.InstantSource;
@@ -53,6 +54,13 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private static final AttributeKey<Origin> ORIGIN = AttributeKey.valueOf(Endpoint.class, "origin");
 
     private record Origin(InetSocketAddress address, long poolGeneration) {}
+
+    /** The only failure that says nothing against the connection. */
+    private static final class LeaseExpiredException extends IOException {
+        LeaseExpiredException() {
+            super("the lease expired before the request was written");
+        }
+    }
 
     private final URI url;
     private final boolean secure;
@@ -159,7 +167,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
                             () -> suspectConnection(origin), suspicionNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             post.result().whenComplete((_, failure) -> {
                 timer.cancel(false);
-                releaseChannel(channel, failure == null);
+                releaseChannel(channel, failure == null || failure instanceof LeaseExpiredException);
             });
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             if (tls == null) {
@@ -201,7 +209,9 @@ final class Endpoint extends AbstractChannelPoolHandler {
         FullHttpRequest request = createRequest(post.batch(), channel.alloc());
         if (System.nanoTime() >= post.batch().leaseExpiryNanos()) {
             request.release();
-            post.recordFailure("the lease expired before the request was written");
+            // Opening a distant connection outlasts every lease, so the repeated post must find this one in the pool.
+            channel.attr(ORIGIN).set(new Origin(channel.attr(ORIGIN).get().address(), poolGeneration));
+            post.result().completeExceptionally(new LeaseExpiredException());
             return;
         }
         channel.pipeline().get(EndpointConnection.class).expectResponse(post);

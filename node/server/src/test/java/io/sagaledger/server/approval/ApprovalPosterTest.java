@@ -135,6 +135,18 @@ class ApprovalPosterTest {
     }
 
     @Test
+    void keepsTheConnectionWhoseOpeningOutlastedTheLease() {
+        String url = serveResponse(200, APPROVED_LINE);
+        poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join();
+
+        assertFailure(createBatch("bank", url, System.nanoTime()), "lease expired");
+        poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join();
+
+        assertThat(posts).hasSize(2);
+        assertThat(posts.getLast().clientPort()).isEqualTo(posts.getFirst().clientPort());
+    }
+
+    @Test
     void sendsNothingToExcludedHost() throws IOException {
         replacePoster(Duration.ofMinutes(5), _ -> false);
 

@@ -1,0 +1,18 @@
+# F13: Colliding metadata keys broke events, exports and approvals
+
+Found by a model acting as an independent tester. After twenty valid transfers with keys such as `invoice-line00019998`, the Java client and the commands could never read past them.
+The example endpoint refused every post that had them, which failed third banks' payments.
+
+## Cause
+
+Jackson keeps field names in a symbol table, and throws when too many collide. `EndpointQueue` put the lines of a failed post into the next one, beside new lines.
+
+## Fix
+
+The client and the example endpoint use no symbol table, which costs a string per field name. A bank's own endpoint may refuse a line for other reasons, so after a failure
+`EndpointQueue` alternates between new and repeated lines, and halves the posts of the latter until one succeeds. They double again with each success.
+A limit per line was rejected: after an outage it would leave a backlog of 65,536 notices in posts of one line.
+
+## Test
+
+`ApiJsonTest`, `ApprovalEndpointTest.answersRequestWhoseMetadataKeysCollideInJacksonsSymbolTable` and `EndpointQueueTest.deliversOtherCallsWhileTheEndpointRefusesEveryPostWithOneCall`.
