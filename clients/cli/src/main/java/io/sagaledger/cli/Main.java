@@ -71,13 +71,14 @@ public final class Main {
     /** Runs a command and returns its exit code. */
     public static int executeCommand(String... arguments) {
         CompletableFuture<Void> preloading = ClientPreloader.startPreloading();
-        return RootCommand.createCommandLine(selectCommands(arguments.length == 0 ? "" : arguments[0]))
+        CommandLine commandLine = RootCommand.createCommandLine(
+                        selectCommands(arguments.length == 0 ? "" : arguments[0]))
                 .registerConverter(NetworkProfile.class, NetworkProfile::parse)
                 .setExecutionStrategy(parsed -> {
                     preloading.join();
                     return new CommandLine.RunLast().execute(parsed);
-                })
-                .execute(arguments);
+                });
+        return RootCommand.executeCommand(commandLine, arguments);
     }
 
     /** Returns only the command called {@code name} if it exists, because picocli's reflection over all of them delays each start. */

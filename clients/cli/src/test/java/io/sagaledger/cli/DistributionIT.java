@@ -33,12 +33,7 @@ class DistributionIT {
 
     @BeforeAll
     static void unpackArchive() throws Exception {
-        Files.copy(Path.of(System.getProperty("distribution.archive")), directory.resolve("archive.tar.gz"));
-        runShell(0, """
-                mkdir 'with space'
-                tar -xzf archive.tar.gz --strip-components=1 -C 'with space'
-                ln -s 'with space/bin/sagaledger' .
-                """);
+        Distribution.unpackArchive(directory);
     }
 
     @AfterAll
@@ -83,7 +78,7 @@ class DistributionIT {
                     cd 'with space/lib'
                     cache=node-$(cat '%s/release' *.jar | cksum | cut -d' ' -f1).aot
                     head -c 100000 /dev/urandom >$cache
-                    echo io.sagaledger.Missing >$cache.classes
+                    printf 'io.sagaledger.Missing\\n\\377\\n' >$cache.classes
                     """.formatted(System.getProperty("java.home")));
 
             assertThat(runNode("")).contains("[aot]").doesNotContain("Starting without an ahead-of-time cache");
@@ -102,6 +97,12 @@ class DistributionIT {
             assertThat(runNode("-XX:AOTMode=on")).doesNotContain("Starting without an ahead-of-time cache");
             assertThat(runNode("-XX:AOTMode=on -Xmx40g")).doesNotContain("Starting without an ahead-of-time cache");
 
+            runShell(0, """
+                    cache=$(ls 'with space'/lib/node-*.aot)
+                    chmod u+w "$cache"
+                    dd if=/dev/zero of="$cache" bs=4096 seek=100 count=4000 conv=notrunc
+                    """);
+            assertThat(runNode("")).contains("Checksum verification failed");
             runShell(0, "cp 'with space'/lib/picocli-*.jar 'with space/lib/added.jar'");
             assertThat(runNode("")).contains("Starting without an ahead-of-time cache");
         } finally {
@@ -179,6 +180,11 @@ class DistributionIT {
         assertThat(cluster.findProcesses(SITES)).isEmpty();
         runCommand("dev up --directory cluster");
         assertThat(runCommand("account get 1 --retry-timeout-s 120")).containsPattern("EUR +open +77 ");
+        // No native library can be unpacked there, as in a directory that is mounted noexec.
+        runShell(
+                0,
+                "SAGALEDGER_JAVA_OPTIONS=-Djava.io.tmpdir=/proc ./sagaledger export --output transfers.parquet --retry-timeout-s 120");
+        assertThat(directory.resolve("transfers.parquet")).isNotEmptyFile();
         runCommand("dev down --directory cluster");
     }
 
@@ -192,19 +198,7 @@ class DistributionIT {
         return runShell(0, "./sagaledger " + arguments);
     }
 
-    /** Returns the standard output and standard error of {@code script}. */
     private static String runShell(int expectedExitCode, String script) throws Exception {
-        Path outputFile = directory.resolve("output.txt");
-        ProcessBuilder builder = new ProcessBuilder("sh", "-ec", script)
-                .directory(directory.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(outputFile.toFile());
-        builder.environment().put("SAGALEDGER_CLUSTER", "cluster");
-        int exitCode = builder.start().waitFor();
-        String output = Files.readString(outputFile);
-        assertThat(exitCode)
-                .as("exit code of %s, which printed:%n%s", script, output)
-                .isEqualTo(expectedExitCode);
-        return output;
+        return Distribution.runShell(directory, expectedExitCode, script);
     }
 }

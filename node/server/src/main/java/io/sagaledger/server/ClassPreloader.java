@@ -1,6 +1,7 @@
 package io.sagaledger.server;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -24,7 +25,8 @@ final class ClassPreloader {
                     "Starting without an ahead-of-time cache, so the first load is slower. `sagaledger train` creates one.");
             return;
         }
-        for (String className : Files.readAllLines(Path.of(classList))) {
+        // This encoding decodes every byte, so damage only yields the name of a missing class.
+        for (String className : Files.readAllLines(Path.of(classList), StandardCharsets.ISO_8859_1)) {
             try {
                 Class.forName(className);
             } catch (ClassNotFoundException | LinkageError error) {

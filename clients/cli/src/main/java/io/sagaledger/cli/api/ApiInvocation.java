@@ -5,6 +5,7 @@ import io.sagaledger.client.ApiJson;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
 import io.sagaledger.client.Transfer;
+import io.sagaledger.server.command.RootCommand;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,8 +20,6 @@ public final class ApiInvocation {
     static final int EXIT_REFUSED = 1;
     /** The operation ran, and its result is a decline, an audit mismatch or a degraded cluster. */
     public static final int EXIT_NEGATIVE_RESULT = 3;
-
-    static final int EXIT_OUTCOME_UNKNOWN = 4;
 
     private record Problem(
             int status,
@@ -52,7 +51,7 @@ public final class ApiInvocation {
                         new Problem(failure.getStatus(), failure.getCode(), failure.getDetail(), failure.getField())));
             }
             System.err.println("error: " + failure.getMessage());
-            return failure.isOutcomeUnknown() ? EXIT_OUTCOME_UNKNOWN : EXIT_REFUSED;
+            return failure.isOutcomeUnknown() ? RootCommand.EXIT_OUTCOME_UNKNOWN : EXIT_REFUSED;
         }
     }
 

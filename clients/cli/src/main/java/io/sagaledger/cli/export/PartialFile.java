@@ -17,12 +17,21 @@ final class PartialFile implements AutoCloseable {
         Path directory = target.getParent();
         if (directory == null
                 || !Files.isDirectory(directory)
+                || isFileDescriptor(output.toAbsolutePath())
                 || (Files.exists(target) && !Files.isRegularFile(target))) {
             throw new IllegalArgumentException(
                     "--output=%s must name a regular file in an existing directory".formatted(output));
         }
         path = Files.createTempFile(directory, "." + target.getFileName() + ".", ".partial");
         path.toFile().deleteOnExit();
+    }
+
+    /** Linux resolves /dev/stdout and /dev/fd/N to the redirection's file, which the shell may have opened to append. */
+    private static boolean isFileDescriptor(Path path) throws IOException {
+        return Files.isSymbolicLink(path)
+                && Files.exists(path)
+                && (path.resolveSibling("").toRealPath().startsWith("/proc")
+                        || isFileDescriptor(path.resolveSibling(Files.readSymbolicLink(path))));
     }
 
     Path getPath() {

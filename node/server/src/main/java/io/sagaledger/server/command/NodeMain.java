@@ -7,6 +7,6 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
-        System.exit(RootCommand.createCommandLine(List.of(NodeCommand.class)).execute(arguments));
+        System.exit(RootCommand.executeCommand(RootCommand.createCommandLine(List.of(NodeCommand.class)), arguments));
     }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -26,7 +27,37 @@ public final class RootCommand {
         }
     }
 
+    /** The caller cannot tell whether the command had an effect. */
+    public static final int EXIT_OUTCOME_UNKNOWN = 4;
+
+    /** The JVM substitutes this for the bytes of an argument that it cannot decode. */
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
     private RootCommand() {}
+
+    /** Runs a command, and returns its exit code, which is 0 only if its standard output was written. */
+    public static int executeCommand(CommandLine commandLine, String... arguments) {
+        // Numbers in messages, file names and object keys must not have the locale's digits.
+        Locale.setDefault(Locale.ROOT);
+        for (String argument : arguments) {
+            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                return reportFailure(
+                        new IllegalArgumentException(
+                                "argument=%s is not valid UTF-8, or the system lacks the locale C.UTF-8"
+                                        .formatted(argument)),
+                        commandLine);
+            }
+        }
+        int exitCode = commandLine.execute(arguments);
+        commandLine.getOut().flush();
+        if (System.out.checkError()) {
+            commandLine
+                    .getErr()
+                    .println("error: cannot write to the standard output; the command may have taken effect");
+            return exitCode == CommandLine.ExitCode.OK ? EXIT_OUTCOME_UNKNOWN : exitCode;
+        }
+        return exitCode;
+    }
 
     public static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new RootCommand());

@@ -1,0 +1,128 @@
+package io.sagaledger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the distribution's client commands against a mock node, with the locales and files that scripts give them. */
+@Timeout(300)
+class LauncherIT {
+    private static final String TRANSFER =
+            "./sagaledger transfer create --url $URL --payer 1 --payee 2 --amount 5 --json";
+
+    @TempDir
+    private static Path directory;
+
+    private final List<String> batchBodies = new CopyOnWriteArrayList<>();
+    private HttpServer node;
+
+    @BeforeAll
+    static void unpackArchive() throws Exception {
+        Distribution.unpackArchive(directory);
+    }
+
+    @BeforeEach
+    void startNode() throws IOException {
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/v1/batch", exchange -> {
+            batchBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            sendBody(exchange, """
+                    {"index":0,"status":200,"body":{"state":"completed","reference":"März"}}
+                    """);
+        });
+        node.createContext("/v1/fees", exchange -> sendBody(exchange, "{\"fees\":[]}"));
+        node.start();
+    }
+
+    @AfterEach
+    void stopNode() {
+        node.stop(0);
+    }
+
+    @Test
+    void keepsNonAsciiKeyAndOutputWithoutUtf8Locale() throws Exception {
+        String output = runShell(0, "LC_ALL=POSIX " + TRANSFER + " --key \"$(printf 'm\\303\\274ller')\"");
+
+        assertThat(batchBodies).isNotEmpty().allMatch(body -> body.contains("\"key\":\"müller\""));
+        assertThat(output).contains("März");
+    }
+
+    @Test
+    void refusesArgumentThatIsNotUtf8() throws Exception {
+        assertThat(runShell(2, TRANSFER + " --key \"$(printf 'm\\374ller')\"")).contains("UTF-8");
+        assertThat(batchBodies).isEmpty();
+    }
+
+    @Test
+    void reportsUnknownOutcomeIfOutputCannotBeWritten() throws Exception {
+        assertThat(runShell(4, TRANSFER + " --key k >/dev/full")).contains("standard output");
+    }
+
+    @Test
+    void formatsNumbersInEveryLocaleWithAsciiDigits() throws Exception {
+        assertThat(
+                        runShell(
+                                2,
+                                "SAGALEDGER_JAVA_OPTIONS='-Duser.language=ar -Duser.country=EG' ./sagaledger export --threads 99 --output x"))
+                .contains("--threads=99 must be from 1 to 32");
+    }
+
+    @Test
+    void refusesToReplaceTheFileBehindStandardOutput() throws Exception {
+        Path file = Files.writeString(directory.resolve("all.csv"), "earlier rows");
+
+        assertThat(runShell(2, "./sagaledger export --url $URL --format csv --output /dev/stdout >>all.csv"))
+                .contains("--output=/dev/stdout");
+        assertThat(file).hasContent("earlier rows");
+    }
+
+    @Test
+    void readSucceedsIfClassArchiveCannotBeWritten() throws Exception {
+        // The limit is below the archive's size, as the free space of a full volume would be.
+        String script =
+                "rm -f 'with space'/lib/*.jsa; trap '' XFSZ; ulimit -f 2000; ./sagaledger fee list --url $URL --json";
+
+        assertThat(runShell(0, script)).isEqualToIgnoringWhitespace("[]");
+    }
+
+    @Test
+    void readSucceedsWithDamagedClassArchive() throws Exception {
+        runShell(0, """
+                ./sagaledger fee list --url $URL
+                archive=$(ls 'with space'/lib/*.jsa)
+                chmod u+w "$archive"
+                dd if=/dev/zero of="$archive" bs=4096 seek=100 count=1000 conv=notrunc
+                """);
+
+        assertThat(runShell(0, "./sagaledger fee list --url $URL --json")).isEqualToIgnoringWhitespace("[]");
+    }
+
+    private String runShell(int expectedExitCode, String script) throws Exception {
+        String variables =
+                "unset SAGALEDGER_CLUSTER SAGALEDGER_JAVA_OPTIONS; export SAGALEDGER_TOKEN=token URL=http://127.0.0.1:"
+                        + node.getAddress().getPort();
+        return Distribution.runShell(directory, expectedExitCode, variables + "\n" + script);
+    }
+
+    private static void sendBody(HttpExchange exchange, String body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}
