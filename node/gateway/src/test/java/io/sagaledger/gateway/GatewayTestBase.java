@@ -66,6 +66,11 @@ abstract class GatewayTestBase {
     }
 
     final void restartGateway(GatewayLimits limits, SslContext sslContext) throws IOException {
+        restartGateway(limits, sslContext, eventLoops);
+    }
+
+    final void restartGateway(GatewayLimits limits, SslContext sslContext, EventLoopGroup gatewayLoops)
+            throws IOException {
         if (gateway != null) {
             gateway.close();
         }
@@ -82,7 +87,7 @@ abstract class GatewayTestBase {
                         limits,
                         memoryBudget),
                 backend,
-                eventLoops);
+                gatewayLoops);
     }
 
     /** A node wraps its handlers too, so the gateway must not recognize NIO by the handler's class. */

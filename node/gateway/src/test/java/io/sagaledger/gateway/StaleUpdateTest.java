@@ -2,21 +2,37 @@ package io.sagaledger.gateway;
 
 import static io.sagaledger.gateway.FakeBackend.OPERATOR_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.EventExecutor;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleUpdateTest extends GatewayTestBase {
     private static final long PAUSE_MILLIS = 1_200;
@@ -33,7 +49,7 @@ class StaleUpdateTest extends GatewayTestBase {
         Socket idle = sendRaw("");
         List<DuplexClient> batches = List.of(openBatch(false), openBatch(true));
 
-        CompletableFuture<Void> resume = pauseEventLoops();
+        CompletableFuture<Void> resume = pauseEventLoops(eventLoops);
         writeUpdate(accepted);
         List<Socket> sockets = new ArrayList<>(List.of(accepted));
         // More than the 16 connections that one poll accepts.
@@ -60,6 +76,78 @@ class StaleUpdateTest extends GatewayTestBase {
             batch.writeJson(UPDATE_LINE);
             assertThat(readStatus(batch)).isEqualTo(200);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesStaleUpdatesWhileTheAcceptQueueDrainsSlowly(boolean epoll) throws Exception {
+        assumeTrue(!epoll || Epoll.isAvailable());
+        IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        var pollDelayMillis = new AtomicLong();
+        EventLoopGroup slowLoops = new MultiThreadIoEventLoopGroup(
+                1, executor -> createSlowHandler(handlers.newHandler(executor), pollDelayMillis));
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            restartGateway(GatewayLimits.DEFAULT, null, slowLoops);
+
+            assertThat(exchangeRaw(UPDATE)).startsWith("HTTP/1.1 200");
+            backend.requests.clear();
+
+            CompletableFuture<Void> resume = pauseEventLoops(slowLoops);
+
+            for (int count = 0; count < 80; count++) {
+                sockets.add(sendRaw(UPDATE));
+            }
+            Thread.sleep(PAUSE_MILLIS);
+            pollDelayMillis.set(60);
+            resume.complete(null);
+
+            for (Socket socket : sockets) {
+                assertThat(readResponses(socket)).startsWith("HTTP/1.1 503");
+            }
+            assertThat(backend.requests).isEmpty();
+        } finally {
+            restartGateway(GatewayLimits.DEFAULT, null);
+            slowLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    @Test
+    void refusesUpdatesThatWaitedForAStalledListener() throws Exception {
+        // The listener has the first event loop, so the next connection gets the second.
+        CompletableFuture<Void> resume =
+                pauseEventLoops(List.of(eventLoops.iterator().next()));
+        Socket socket = sendRaw(UPDATE);
+        Thread.sleep(PAUSE_MILLIS);
+        resume.complete(null);
+
+        assertThat(readResponses(socket)).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void reportsUnknownOutcomeOnlyAfterTheDeadlineOfTheUpdate() throws Exception {
+        backend.override = _ -> new Response.Problem(ErrorCode.OUTCOME_UNKNOWN, "interrupted");
+        DuplexClient batch = openStream(false, OPERATOR_TOKEN, HttpMethod.POST, "/v1/batch");
+        long startNanos = System.nanoTime();
+        batch.writeJson(UPDATE_LINE);
+        List<CompletableFuture<Long>> responseNanos = new ArrayList<>();
+        for (String route :
+                List.of("PATCH /v1/accounts/1", "PUT /v1/retention", "POST /v1/participants/bank/holds/release")) {
+            HttpRequest request = buildRequest(
+                            OPERATOR_TOKEN, route, route.startsWith("PUT") ? "{'key_hours':1}" : "{}")
+                    .build();
+            responseNanos.add(client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .thenApply(response -> {
+                        assertThat(response.statusCode()).as(response.body()).isEqualTo(504);
+                        return System.nanoTime();
+                    }));
+        }
+        assertThat(readStatus(batch)).isEqualTo(504);
+        responseNanos.add(CompletableFuture.completedFuture(System.nanoTime()));
+
+        assertThat(responseNanos)
+                .allSatisfy(nanos -> assertThat(TimeUnit.NANOSECONDS.toMillis(nanos.join() - startNanos))
+                        .isGreaterThan(FencedWrite.TIMEOUT_MILLIS));
     }
 
     @ParameterizedTest
@@ -102,7 +190,19 @@ class StaleUpdateTest extends GatewayTestBase {
                 .containsOnly(FakeBackend.TIME_MILLIS + FencedWrite.TIMEOUT_MILLIS);
     }
 
-    private CompletableFuture<Void> pauseEventLoops() throws InterruptedException {
+    private static IoHandler createSlowHandler(IoHandler handler, AtomicLong pollDelayMillis) {
+        return (IoHandler) Proxy.newProxyInstance(
+                IoHandler.class.getClassLoader(), new Class<?>[] {IoHandler.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(handler, arguments);
+                    if (method.getName().equals("run")) {
+                        Thread.sleep(pollDelayMillis.get());
+                    }
+                    return result;
+                });
+    }
+
+    private static CompletableFuture<Void> pauseEventLoops(Iterable<EventExecutor> eventLoops)
+            throws InterruptedException {
         var resume = new CompletableFuture<Void>();
         for (EventExecutor eventLoop : eventLoops) {
             var paused = new CountDownLatch(1);

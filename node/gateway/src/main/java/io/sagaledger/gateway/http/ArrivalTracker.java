@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -12,8 +13,16 @@ import java.util.function.BooleanSupplier;
 /**
  * Bounds the time at which a channel's input reached the kernel, by the last time at which the kernel's queue was empty. It is the
  * first handler of a connection, and of the listening socket, whose connections inherit its bound.
+ *
+ * <p>Three observations show an empty queue: a read that does not fill its buffer, an accept that finds no connection, and a poll that
+ * reports every readable socket but not this one.
  */
 final class ArrivalTracker extends ChannelDuplexHandler {
+    private static final int MAX_ACCEPTS_PER_POLL = 16;
+
+    /** An age that precedes the interruption time of every {@link InterruptionMonitor}. */
+    private static final long UNKNOWN_AGE_NANOS = Long.MAX_VALUE / 2;
+
     private static final AttributeKey<Long> EARLIEST_CONNECT_NANOS =
             AttributeKey.valueOf(ArrivalTracker.class, "earliestConnectNanos");
 
@@ -22,12 +31,20 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     private long queueEmptyNanos;
     private long earliestArrivalNanos;
     private long lastActiveTick;
+    private long lastCountedTick = -1;
     private int acceptedCount;
 
     /** {@code hasUnprocessedInput} tells whether a later handler still holds input that was read earlier. */
     ArrivalTracker(InterruptionMonitor monitor, BooleanSupplier hasUnprocessedInput) {
         this.monitor = monitor;
         this.hasUnprocessedInput = hasUnprocessedInput;
+    }
+
+    /** Returns the allocator that a listening socket needs. With the default one, epoll accepts one connection per poll, however many wait. */
+    static RecvByteBufAllocator createAcceptAllocator() {
+        return new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
     }
 
     /** Returns a time that is not after the arrival of the input that is being processed. */
@@ -56,16 +73,21 @@ final class ArrivalTracker extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        // The polls between the last two ticks found nothing.
-        if (monitor.getTickCount() - lastActiveTick >= 2) {
-            recordEmptyQueue();
+        if (monitor.getCompletePollTick() > lastActiveTick) {
+            queueEmptyNanos = monitor.getCompletePollNanos();
         }
         lastActiveTick = monitor.getTickCount();
         if (!hasUnprocessedInput.getAsBoolean()) {
             earliestArrivalNanos = queueEmptyNanos;
         }
         if (message instanceof Channel connection) {
-            connection.attr(EARLIEST_CONNECT_NANOS).set(earliestArrivalNanos);
+            // The connection's own event loop may not have been interrupted.
+            connection
+                    .attr(EARLIEST_CONNECT_NANOS)
+                    .set(
+                            monitor.wasInterruptedAfter(earliestArrivalNanos)
+                                    ? earliestArrivalNanos - UNKNOWN_AGE_NANOS
+                                    : earliestArrivalNanos);
             acceptedCount++;
         } else if (((ByteBuf) message).isWritable()) {
             // The read did not fill its buffer.
@@ -76,16 +98,22 @@ final class ArrivalTracker extends ChannelDuplexHandler {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (acceptedCount > 0
-                && acceptedCount
-                        < context.channel()
-                                .config()
-                                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-                                .maxMessagesPerRead()) {
+        if (lastCountedTick != monitor.getTickCount()) {
+            lastCountedTick = monitor.getTickCount();
+            monitor.recordActiveChannel();
+        }
+        if (acceptedCount > 0 && acceptedCount < MAX_ACCEPTS_PER_POLL) {
             recordEmptyQueue();
         }
         acceptedCount = 0;
         context.fireChannelReadComplete();
+    }
+
+    /** An accept that fails, as for lack of descriptors, ends the poll although connections wait. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        queueEmptyNanos = earliestArrivalNanos;
+        context.fireExceptionCaught(cause);
     }
 
     /** Not the present time, because a pause can have followed the read. */

@@ -66,6 +66,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             @Override
             protected void initChannel(Channel listener) {
                 LoopServices own = Objects.requireNonNull(services.get(listener.eventLoop()));
+                listener.config().setRecvByteBufAllocator(ArrivalTracker.createAcceptAllocator());
                 listener.pipeline().addLast(new ArrivalTracker(own.interruptions(), () -> false));
                 var _ = listener.closeFuture()
                         .addListener(_ -> services.values()

@@ -12,11 +12,17 @@ public final class InterruptionMonitor implements AutoCloseable {
     /** Shorter delays are routine on a busy machine. */
     private static final long MIN_INTERRUPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Half of the 1,024 sockets that one poll reports at least. The other half is for sockets that are only writable. */
+    private static final int MAX_ACTIVE_CHANNELS_PER_TICK = 512;
+
     private final BooleanSupplier hasQuorum;
     private final Future<?> timer;
     private long tickCount;
+    private int activeChannelCount;
+    private long completePollTick;
     private long lastTickNanos = System.nanoTime();
     private long previousTickNanos = lastTickNanos;
+    private long completePollNanos = lastTickNanos;
 
     /** Initially before the start of every event loop, because a connection inherits a time from the one that accepts it. */
     private long interruptionNanos = lastTickNanos - TimeUnit.HOURS.toNanos(1);
@@ -35,14 +41,34 @@ public final class InterruptionMonitor implements AutoCloseable {
             // Recent input is left to the router, because its own shard may have a quorum.
             interruptionNanos = nowNanos - MIN_INTERRUPTION_NANOS;
         }
+        if (activeChannelCount <= MAX_ACTIVE_CHANNELS_PER_TICK) {
+            completePollTick = tickCount;
+            completePollNanos = lastTickNanos;
+        }
+        activeChannelCount = 0;
         previousTickNanos = lastTickNanos;
         lastTickNanos = nowNanos;
         tickCount++;
     }
 
-    /** The event loop polls all of its sockets at least once between two ticks. */
+    /** The event loop polls at least once between two ticks. */
     long getTickCount() {
         return tickCount;
+    }
+
+    /** Counts a channel for which a poll has reported an event. Call it once per channel and tick. */
+    void recordActiveChannel() {
+        activeChannelCount++;
+    }
+
+    /** Returns the latest tick that was followed, before the next one, by a poll that reported every readable socket. */
+    long getCompletePollTick() {
+        return completePollTick;
+    }
+
+    /** Returns the time of {@link #getCompletePollTick}. */
+    long getCompletePollNanos() {
+        return completePollNanos;
     }
 
     /** Returns the time of the last tick but one. */
