@@ -31,6 +31,10 @@ public final class BackendClient implements RequestSubmitter {
         this.channelFlush = flushQueue.createFlush(channel::flushRequests);
     }
 
+    EventExecutor getEventLoop() {
+        return eventLoop;
+    }
+
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         if (request.getLegCount() > 0) {

@@ -12,14 +12,25 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.Principal;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A call whose writes are submitted with its deadline and its optional idempotency key. */
+/**
+ * A call whose writes are submitted with its deadline and its optional idempotency key.
+ *
+ * @param expiryNanos the time from which no owner applies the writes
+ */
 record FencedCall(
-        RouteCall call, long deadlineMillis, @Nullable String key) implements RouteCall {
+        RouteCall call, long deadlineMillis, @Nullable String key, long expiryNanos, ScheduledExecutorService eventLoop)
+        implements RouteCall {
+    /** Bounds how far an owner's log time is behind this node's estimate, including a log clock that slews during the timeout. */
+    private static final long CLOCK_MARGIN_MILLIS = 500;
+
     /** Refuses a call that has waited through an interruption, because its client may since have sent later writes to another node. */
-    static FencedCall create(RouteCall call, Fields fields, Exchange exchange, Backend backend) {
+    static FencedCall create(
+            RouteCall call, Fields fields, Exchange exchange, Backend backend, ScheduledExecutorService eventLoop) {
         String key = fields.hasValue(Field.KEY) ? fields.getKeySpelling() : null;
         // The clock is read first, so that a pause after the check counts against the deadline.
         long deadlineMillis = backend.getLogTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
@@ -28,7 +39,9 @@ record FencedCall(
                     ErrorCode.NO_QUORUM,
                     "The request waited while this node was paused or had no quorum. It had no effect.");
         }
-        return new FencedCall(call, deadlineMillis, key);
+        long expiryNanos =
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
+        return new FencedCall(call, deadlineMillis, key, expiryNanos, eventLoop);
     }
 
     @Override
@@ -38,12 +51,20 @@ record FencedCall(
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        call.submitRequest(principal, fenceRequest(request), callback);
+        call.submitRequest(principal, fenceRequest(request), response -> {
+            if (response instanceof Response.Problem problem && problem.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                // The write can still be on its way to the log, where it would undo the client's next update.
+                var _ = eventLoop.schedule(
+                        () -> callback.accept(response), expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } else {
+                callback.accept(response);
+            }
+        });
     }
 
     @Override
     public void submitRequest(Request request) {
-        call.submitRequest(fenceRequest(request));
+        submitRequest(getPrincipal(), request, call::sendView);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class OperationExecutor {
         execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {
             RouteCall call = operation.isFenced()
-                    ? FencedCall.create(execution, fields, exchange, gateway.backend())
+                    ? FencedCall.create(execution, fields, exchange, gateway.backend(), backendClient.getEventLoop())
                     : execution;
             operation.route().handler().executeRoute(fields, call);
         } catch (RuntimeException exception) {

@@ -50,9 +50,10 @@ public record FencedWrite(
         return write.getWorkClass();
     }
 
+    /** Without a key, an interrupted attempt could still be applied after its repetition was acknowledged. */
     @Override
     public Idempotency getIdempotency() {
-        return key == null ? write.getIdempotency() : Idempotency.KEYED;
+        return key == null ? Idempotency.NONE : Idempotency.KEYED;
     }
 
     @Override

@@ -1,0 +1,24 @@
+# F6: An update is applied after its 504, and undoes a freeze
+
+Found by a model acting as an independent tester.
+
+## Symptom
+
+A site was cut off for 2 s. An unfreeze there got 504, a freeze at another site then got 200, and after the partition the account was open.
+
+## Cause
+
+A replica that loses its quorum answers its forwarded writes at once, but the transport keeps the frame and sends it again after the
+partition. The owner accepts it until its deadline of 4 s. The same held for every `FencedWrite`: suspensions, fees, retention and the
+release of holds. The router also repeated an interrupted release at another replica, so the first attempt could follow a 200.
+
+## Fix
+
+`FencedCall` withholds a 504 until the deadline has passed, plus 500 ms for the difference between the node's estimate of log time and the
+owner's. An update therefore cannot take effect after any response to it. A `FencedWrite` without a key is never repeated by the router.
+
+Cost: an interrupted update gets its 504 after 4.5 s instead of about 0.5 s, and an interrupted release of holds gets 504 instead of failing over.
+
+## Tests
+
+`StaleUpdateTest.reportsUnknownOutcomeOnlyAfterTheDeadlineOfTheUpdate`.
