@@ -20,6 +20,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
@@ -36,6 +37,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -278,10 +280,45 @@ class TransferGroupTest {
     @Test
     void abortsAnUndecidedGroupWhenTheOperatorFreezesAPayerThatHasVoted() {
         Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
-        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null));
+        cluster.awaitResponse(Principal.OPERATOR, new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null));
 
         assertOutcome(fixture.awaitOutcome(open.id()), Reason.PAYER_FROZEN, 1);
         assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acknowledgesAFreezeOnlyOnceTheGroupsOfItsVotedLegsAreDecided(boolean commitsFirst) {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        var freeze =
+                new FencedWrite(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null), Long.MAX_VALUE, "freeze");
+        if (commitsFirst) {
+            cluster.submitRequest(new SubmitVerdict(open.legIds().get(2), true, cluster.getEpoch()));
+            fixture.deliverUntil(() -> fixture.listLegs(open).get(2).state() == TransferState.HELD);
+        }
+        CompletableFuture<Response> response = cluster.startRequest(Principal.OPERATOR, freeze);
+
+        assertThat(response).isNotDone();
+        assertThat(cluster.submitRequest(freeze)).as("retry is submitted again").isNull();
+        if (commitsFirst) {
+            cluster.deliverMessage(2);
+        }
+        fixture.deliverUntil(response::isDone);
+
+        assertThat(fixture.listLegs(open).get(1).state())
+                .isEqualTo(commitsFirst ? TransferState.CREDITING : TransferState.COMPENSATED);
+        assertThat(List.of(response.join(), cluster.submitRequest(freeze)))
+                .hasOnlyElementsOfType(Response.Account.class);
+        assertThat(fixture.awaitOutcome(open.id()).reason()).isEqualTo(commitsFirst ? null : Reason.PAYER_FROZEN);
+    }
+
+    @Test
+    void acknowledgesAFreezeAtOnceIfItsShardIsTheCoordinator() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+
+        assertThat(cluster.startRequest(Principal.OPERATOR, new UpdateAccount(PAYERS[0], AccountStatus.FROZEN, null)))
+                .isDone();
+        assertOutcome(fixture.awaitOutcome(open.id()), Reason.PAYER_FROZEN, 0);
     }
 
     /** Otherwise one participant's waiting groups would add to the cost of every audit and of everybody's positions. */

@@ -85,6 +85,12 @@ public record Branch(GroupMembership group, int participantId, boolean committed
         return new Branch(group, participantId, committed, sides.plus(side.leg.index(), side));
     }
 
+    /** Returns whether a leg that {@code payer} pays still depends on the coordinator's decision. */
+    public boolean hasUndecidedDebit(long payer) {
+        return !committed
+                && sides.values().stream().anyMatch(side -> side.leg.payer() == payer && side.isDebitPending());
+    }
+
     public boolean hasUnappliedMovements() {
         return sides.values().stream().anyMatch(side -> side.creditPending || side.isDebitPending());
     }

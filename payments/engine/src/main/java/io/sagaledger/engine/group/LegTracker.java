@@ -15,6 +15,11 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
     /** The key on which reads wait for branches to apply their movements. Sagas and settings use keys far from it. */
     public static final long MOVEMENTS_WAIT_KEY = Long.MAX_VALUE;
 
+    /** Returns the key on which a freeze of {@code payer} waits for the decisions of its legs. */
+    public static long getDecisionsWaitKey(long payer) {
+        return MOVEMENTS_WAIT_KEY - payer;
+    }
+
     private static GroupMembership getMembership(TransferRecord leg) {
         return Objects.requireNonNull(leg.getDetails().attributes().group());
     }
@@ -38,6 +43,9 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
         }
         Branch.Side changed = Branch.Side.ofPayer(side.leg(), leg, side.creditPending());
         storeBranch(branch.withSide(changed));
+        if (branch.committed() || leg.getState().isTerminal()) {
+            notifyWaiters(getDecisionsWaitKey(side.leg().payer()));
+        }
         if (leg.getState() == TransferState.HELD || leg.getState().isTerminal()) {
             outbox.sendToCoordinator(
                     new GroupMessage.BranchReport(group.groupId(), List.of(Objects.requireNonNull(changed.status()))));
@@ -61,18 +69,18 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
     private void storeBranch(Branch branch) {
         table.putBranch(branch);
         if (branch.committed() && !branch.hasUnappliedMovements()) {
-            notifyMovementWaiters();
+            notifyWaiters(MOVEMENTS_WAIT_KEY);
         }
     }
 
     public void removeBranch(Branch branch) {
         table.removeBranch(branch);
         if (branch.hasUnappliedMovements()) {
-            notifyMovementWaiters();
+            notifyWaiters(MOVEMENTS_WAIT_KEY);
         }
     }
 
-    private void notifyMovementWaiters() {
-        context.emitEffect(new Effect.NotifyWaiter(MOVEMENTS_WAIT_KEY, Response.MovementsApplied::new));
+    private void notifyWaiters(long waitKey) {
+        context.emitEffect(new Effect.NotifyWaiter(waitKey, Response.MovementsApplied::new));
     }
 }

@@ -194,7 +194,7 @@ final class AccountOperations {
                         request.account(), status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED);
             }
         }
-        return new ApplyResult.Ready(state.describeAccount(account));
+        return new FreezeBarrier(state).awaitDecisions(principal, request, state.describeAccount(account));
     }
 
     private void changeControls(

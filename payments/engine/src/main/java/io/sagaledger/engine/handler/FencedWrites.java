@@ -93,6 +93,7 @@ final class FencedWrites implements KeyScope {
         Supplier<Response> response = captureResponse(fenced.write());
         long enforcedVersion =
                 fenced.write() instanceof Request.SettingsWrite ? state.settings.getEnforcedVersion() : Long.MAX_VALUE;
+        boolean awaitsDecisions = new FreezeBarrier(state).isBlocked(principal, fenced.write());
         return new ApplyResult.Deferred(reader -> {
             UpdateKeyRecord original = lookup.apply(reader);
             if (original == null) {
@@ -103,7 +104,7 @@ final class FencedWrites implements KeyScope {
                         ErrorCode.IDEMPOTENCY_KEY_REUSED,
                         "key=%s was used with a different operation, body or caller".formatted(original.key())));
             }
-            return original.settingsVersion() > enforcedVersion
+            return awaitsDecisions || original.settingsVersion() > enforcedVersion
                     ? new ApplyResult.Resubmit(true)
                     : new ApplyResult.Ready(response.get());
         });
