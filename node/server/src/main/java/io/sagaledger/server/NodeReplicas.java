@@ -86,7 +86,8 @@ final class NodeReplicas {
                         node,
                         bootNonce,
                         resources.createStorageSizes(),
-                        PaymentProtocol.createKeyHashPredictor(config.cluster().keyHashSeed())),
+                        PaymentProtocol.createKeyHashPredictor(config.cluster().keyHashSeed()),
+                        PaymentProtocol.RECORD_TIME_READER),
                 ports);
         openedStorage = storage;
         // Before any replica starts, because one that is behind requests a snapshot at once.

@@ -27,6 +27,7 @@ import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
+import io.sagaledger.storage.history.TimeBounds;
 import io.sagaledger.storage.index.IndexUnavailableException;
 import io.sagaledger.storage.index.IndexView;
 import io.sagaledger.storage.index.KeyIndex;
@@ -81,7 +82,14 @@ final class FileShardStore implements ShardStore, Closeable {
         CheckpointMetadata metadata = checkpoints.getMetadata();
         RunFiles runFiles = new RunFiles(context);
         segments = SegmentFiles.open(context.directory(), context.descriptors(), context.sizes(), metadata.history());
-        history = new HistoryLog(context, segments, metadata.history());
+        history = new HistoryLog(
+                context,
+                segments,
+                new TimeBounds(context.timeReader())
+                        .correctSegmentEnds(
+                                metadata.history(),
+                                segments,
+                                metadata.position().timeMillis()));
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
@@ -364,7 +372,8 @@ final class FileShardStore implements ShardStore, Closeable {
 
     private void adoptSnapshot(SnapshotInstaller.Result<?> result) {
         long previousEndOffset = history.getNextOffset();
-        history.adoptState(result.metadata().history());
+        history.adoptState(
+                result.metadata().history(), result.metadata().position().timeMillis());
         // The cutoffs of the installed state are unknown until the next entry.
         advanceTime(result.metadata().position().timeMillis(), Long.MIN_VALUE, Long.MIN_VALUE);
         index.adoptRuns(previousEndOffset, result.runs());

@@ -155,6 +155,7 @@ public final class NodeStorage implements Closeable {
                 descriptors,
                 config.sizes(),
                 config.keyHashPredictor(),
+                config.timeReader(),
                 scope.createChild(),
                 queues,
                 worker,

@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import io.sagaledger.replica.machine.KeyHashPredictor;
+import io.sagaledger.replica.machine.RecordTimeReader;
 
 /**
  * The identity and limits of a node's storage.
@@ -8,4 +9,9 @@ import io.sagaledger.replica.machine.KeyHashPredictor;
  * @param bootNonce a random value that differs at every start
  */
 public record StorageConfig(
-        String clusterId, int node, long bootNonce, StorageSizes sizes, KeyHashPredictor keyHashPredictor) {}
+        String clusterId,
+        int node,
+        long bootNonce,
+        StorageSizes sizes,
+        KeyHashPredictor keyHashPredictor,
+        RecordTimeReader timeReader) {}

@@ -52,6 +52,7 @@ final class ArchivingShard {
     void runSeconds(int secondCount, int entriesPerSecond) {
         for (int second = 0; second < secondCount; second++) {
             timeMillis += 1_000;
+            cluster.logTimeMillis = timeMillis;
             for (TestReplica replica : replicas) {
                 replica.node.store.advanceTime(
                         timeMillis, timeMillis - 1_000L * keySeconds, timeMillis - 1_000L * historySeconds);

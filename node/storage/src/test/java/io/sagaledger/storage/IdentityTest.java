@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.storage.file.Checksums;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,7 @@ class IdentityTest {
 
     private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
         return NodeStorage.open(
-                new StorageConfig(clusterId, nodeId, 1, StorageSizes.DEFAULT, _ -> 0), node.createPorts());
+                new StorageConfig(clusterId, nodeId, 1, StorageSizes.DEFAULT, _ -> 0, _ -> RecordTimeReader.NO_TIME),
+                node.createPorts());
     }
 }

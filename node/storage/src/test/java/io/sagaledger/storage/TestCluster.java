@@ -1,10 +1,15 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.RecordTimeReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -27,6 +32,11 @@ final class TestCluster {
     long sentBytes;
     long nowNanos;
 
+    /** The log time of new records and checkpoints. */
+    long logTimeMillis;
+
+    private final Map<ByteBuffer, Long> timesByContent = new HashMap<>();
+
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos));
 
     TestCluster(long seed, int nodeCount) throws IOException {
@@ -37,6 +47,18 @@ final class TestCluster {
             nodes.add(node);
             node.restartProcess();
         }
+    }
+
+    /** Dates the records with {@code content} at its first use. A short content is not unique, so its records have no time. */
+    void recordTime(byte[] content) {
+        if (content.length >= Long.BYTES) {
+            timesByContent.putIfAbsent(ByteBuffer.wrap(content), logTimeMillis);
+        }
+    }
+
+    long readTimeMillis(HistoryRecord record) {
+        return timesByContent.getOrDefault(
+                ByteBuffer.wrap(TestReplica.getBytes(record.content())), RecordTimeReader.NO_TIME);
     }
 
     void scheduleTask(Runnable task) {

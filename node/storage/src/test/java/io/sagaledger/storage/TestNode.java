@@ -53,8 +53,13 @@ final class TestNode implements Witness, StorageListener {
         }
         fatalError = null;
         replayedRecords.clear();
-        var config =
-                new StorageConfig(TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), sizes, row -> 31 * row[0]);
+        var config = new StorageConfig(
+                TestCluster.CLUSTER_ID,
+                id,
+                cluster.random.nextLong(),
+                sizes,
+                row -> 31 * row[0],
+                cluster::readTimeMillis);
         storage = NodeStorage.open(config, createPorts());
         diskState = storage.replayWal((_, record) -> replayedRecords.add(record));
         openShard();

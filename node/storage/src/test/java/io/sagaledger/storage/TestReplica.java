@@ -72,6 +72,7 @@ final class TestReplica {
     void applyEntries(int endEntry) {
         for (int entry = offsets.size(); entry < endEntry; entry++) {
             ByteWriter record = createRecord(createContent(entry));
+            node.cluster.recordTime(createContent(entry));
             long[] row = createRow(entry);
             offsets.add(node.store.appendRecord(record));
             if (row.length == 0) {
@@ -106,7 +107,8 @@ final class TestReplica {
             }
         };
         AtomicBoolean durable = new AtomicBoolean();
-        node.store.writeCheckpoint(new LogPosition(state.size(), 1, 0), snapshot, () -> durable.set(true));
+        node.store.writeCheckpoint(
+                new LogPosition(state.size(), 1, node.cluster.logTimeMillis), snapshot, () -> durable.set(true));
         return node.waitUntil(durable::get);
     }
 

@@ -2,6 +2,7 @@ package io.sagaledger.storage;
 
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;
 import io.sagaledger.storage.file.StorageFileSystem;
@@ -41,7 +42,7 @@ public final class ThreadedNode implements StorageListener, AutoCloseable {
         StorageFileSystem fileSystem = new LocalFileSystem(directory);
         NodeStorage.formatDirectory(CLUSTER_ID, node, fileSystem, witness);
         storage = NodeStorage.open(
-                new StorageConfig(CLUSTER_ID, node, 1, StorageSizes.DEFAULT, _ -> 0),
+                new StorageConfig(CLUSTER_ID, node, 1, StorageSizes.DEFAULT, _ -> 0, _ -> RecordTimeReader.NO_TIME),
                 new StoragePorts(
                         fileSystem,
                         witness,

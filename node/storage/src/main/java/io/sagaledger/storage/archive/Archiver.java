@@ -37,6 +37,7 @@ public final class Archiver {
     private final Supplier<int[]> members;
     private final LongConsumer onDamagedPage;
     private final ArchiveScrubber scrubber;
+    private final MissingPageGuard missingPages;
     private volatile @Nullable String readUrl;
     private @Nullable String uploadUrl;
     private long localHistoryMillis;
@@ -74,6 +75,7 @@ public final class Archiver {
         this.members = members;
         this.onDamagedPage = onDamagedPage;
         scrubber = new ArchiveScrubber(context, archive, reads);
+        missingPages = new MissingPageGuard(context, history);
     }
 
     public void setPolicy(ArchivePolicy policy) {
@@ -120,6 +122,10 @@ public final class Archiver {
     }
 
     public ArchiveAccess getAccess() {
+        return missingPages.limitAccess(getStoreAccess(), historyCutoffMillis);
+    }
+
+    private ArchiveAccess getStoreAccess() {
         return uploadUrl == null
                 ? ArchiveAccess.NONE
                 : archive.getPorts().stores().getAccess(uploadUrl, members.get());
@@ -149,6 +155,7 @@ public final class Archiver {
         if (scrubDue) {
             scrubDue = false;
             scrubber.advanceSecond(createObjects(catalog), catalog, log != null, nowMillis);
+            missingPages.advanceSecond(log != null, this::getStoreAccess, historyCutoffMillis);
         }
         if (!taskDue) {
             return;
@@ -172,7 +179,10 @@ public final class Archiver {
         boolean awaitsLog = epoch == proposedEpoch
                 && catalog.version() < proposedVersion
                 && proposalAgeSeconds < PROPOSAL_TIMEOUT_SECONDS;
-        startTask(nowMillis, epoch, awaitsWrite || awaitsLog ? null : log);
+        startTask(
+                nowMillis,
+                epoch,
+                awaitsWrite || awaitsLog || missingPages.delaysUpdate(historyCutoffMillis) ? null : log);
     }
 
     private void startTask(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log) {

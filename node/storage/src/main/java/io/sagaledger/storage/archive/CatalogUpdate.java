@@ -8,6 +8,7 @@ import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.history.TimeBounds;
 import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
@@ -53,7 +54,8 @@ final class CatalogUpdate {
     ArchiveCatalog computeCatalog(
             @Nullable String url, long epoch, List<ArchivedRange> rangesWithLoss, Consumer<IoTask> stepRunner) {
         if (history.firstPage() > catalog.bounds().releasedPage()) {
-            // Only expiry deletes unreleased pages.
+            // Only expiry deletes unreleased pages. MissingPageGuard has given a replica that still has them time to
+            // take over.
             catalog = catalog.withBounds(catalog.bounds().withFirstPage(history.firstPage()));
         }
         stepRunner.accept(this::expireHistory);
@@ -86,6 +88,7 @@ final class CatalogUpdate {
     /** Returns a page from {@code firstPage} to {@code limitPage} before which all records are older than {@code cutoffMillis}. */
     private long skipOlderPages(long firstPage, long limitPage, long cutoffMillis) {
         long page = firstPage;
+        long verifiedPage = firstPage;
         for (int count = 0; count < MAX_SEGMENTS_PER_UPDATE && page < limitPage && cutoffMillis > 0; count++) {
             ArchivedRange root = ShardObjects.selectRange(catalog.roots(), page);
             ArchivedRange range = root.endMillis() < cutoffMillis ? root : objects.findSegment(catalog, page);
@@ -93,8 +96,22 @@ final class CatalogUpdate {
                 break;
             }
             page = Math.min(range.endPage(), limitPage);
+            long boundMillis = findUpperBound(page, cutoffMillis);
+            if (boundMillis < cutoffMillis) {
+                verifiedPage = page;
+            } else if (boundMillis != TimeBounds.UNKNOWN) {
+                break;
+            }
         }
-        return page;
+        return verifiedPage;
+    }
+
+    /** Like {@link TimeBounds#readUpperBound}, and reads nothing if the local segment ends prove a bound below {@code cutoffMillis}. */
+    private long findUpperBound(long page, long cutoffMillis) {
+        return page <= history.findMinPage(cutoffMillis)
+                ? cutoffMillis - 1
+                : new TimeBounds(context.timeReader())
+                        .readUpperBound(new ArchiveView(objects, catalog, true).extendHistory(history), page);
     }
 
     private void replaceLostObjects(String url, List<ArchivedRange> rangesWithLoss) throws IOException {
@@ -121,7 +138,8 @@ final class CatalogUpdate {
                     count++) {
                 ArchivedRange segment =
                         objects.findSegment(catalog, catalog.bounds().releasedPage());
-                if (segment.endMillis() >= cutoffs.localMillis()) {
+                if (segment.endMillis() >= cutoffs.localMillis()
+                        || findUpperBound(segment.endPage(), cutoffs.localMillis()) >= cutoffs.localMillis()) {
                     return;
                 }
                 objects.verifyPages(

@@ -59,8 +59,10 @@ public final class HistoryLog {
         moveToEnd(state);
     }
 
-    /** Continues from an installed snapshot, whose complete pages are in the files. */
-    public void adoptState(HistoryState state) {
+    /** Continues from an installed snapshot at {@code logTimeMillis}, whose complete pages are in the files. */
+    public void adoptState(HistoryState state, long logTimeMillis) {
+        // The next seal dates the snapshot's records with timeMillis.
+        timeMillis = Math.max(timeMillis, logTimeMillis);
         boolean leavesGap = state.firstPage() > currentPage;
         moveToEnd(state);
         if (leavesGap) {

@@ -63,6 +63,10 @@ public record HistoryState(
         return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, block, catalog);
     }
 
+    HistoryState withSegmentEnds(List<SegmentEnd> newSegmentEnds) {
+        return new HistoryState(firstPage, streamEndOffset, tailPage, newSegmentEnds, openBlock, catalog);
+    }
+
     public HistoryState withCatalog(ArchiveCatalog newCatalog) {
         return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, openBlock, newCatalog);
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.task;
 
 import io.sagaledger.replica.machine.KeyHashPredictor;
+import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
@@ -18,6 +19,7 @@ public record ShardContext(
         DescriptorCache descriptors,
         StorageSizes sizes,
         KeyHashPredictor keyHashPredictor,
+        RecordTimeReader timeReader,
         TaskScope scope,
         TaskQueues queues,
         Executor worker,

@@ -31,6 +31,13 @@ public record OperatorWriteRecord(long previousOffset, long timeMillis, String a
                 && record.content().duplicate().readByte() == TYPE_CODE;
     }
 
+    static long readTimeMillis(HistoryRecord record) {
+        ByteReader reader = record.content();
+        reader.readByte();
+        reader.readVarLong();
+        return reader.readVarLong();
+    }
+
     /** Follows the links from {@code firstOffset}, which a client chose. Runs off the apply thread. */
     public static Response readPage(HistoryReader history, long firstOffset, int limit) {
         OperatorWriteRecord record;

@@ -2,11 +2,12 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.RecordTimeReader;
 
 /** Finds a log time in a shard's history by bisection. It needs no index, because records are appended in the order of their times. */
 public final class TimeSearch {
     private static final long PRECISION_BYTES = 16_384;
-    private static final long NO_TIME = -1;
+    private static final long NO_TIME = RecordTimeReader.NO_TIME;
 
     private TimeSearch() {}
 
@@ -54,6 +55,15 @@ public final class TimeSearch {
             return timeMillis[0] == NO_TIME && offset < maxOffset;
         });
         return timeMillis[0] == NO_TIME ? Long.MAX_VALUE : timeMillis[0];
+    }
+
+    /** Implements {@link RecordTimeReader}. It includes the operator's writes and the keys of updates, because a shard may have no other records. */
+    public static long readAppendMillis(HistoryRecord record) {
+        if (OperatorWriteRecord.isOperatorWrite(record)) {
+            return OperatorWriteRecord.readTimeMillis(record);
+        }
+        UpdateKeyRecord update = UpdateKeyRecord.readIfUpdateKey(record);
+        return update != null ? update.timeMillis() : getTimeMillis(record);
     }
 
     private static long getTimeMillis(HistoryRecord record) {

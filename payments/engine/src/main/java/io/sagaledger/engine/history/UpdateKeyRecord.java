@@ -21,20 +21,28 @@ public record UpdateKeyRecord(long account, String key, long requestHash, long t
     public static @Nullable UpdateKeyRecord findNewest(
             HistoryReader history, long keyHash, long account, String key, long cutoffMillis) {
         for (HistoryRecord indexed : history.findByKeyHash(keyHash, cutoffMillis)) {
-            ByteReader reader = indexed.content();
-            if (!indexed.hasRow() && reader.readByte() == TYPE_CODE) {
-                var record = new UpdateKeyRecord(
+            UpdateKeyRecord record = readIfUpdateKey(indexed);
+            if (record != null
+                    && record.account == account
+                    && record.key.equals(key)
+                    && record.timeMillis >= cutoffMillis) {
+                return record;
+            }
+        }
+        return null;
+    }
+
+    /** Does not advance the content of {@code record}. */
+    static @Nullable UpdateKeyRecord readIfUpdateKey(HistoryRecord record) {
+        ByteReader reader = record.content().duplicate();
+        return record.indexed() && !record.hasRow() && reader.readByte() == TYPE_CODE
+                ? new UpdateKeyRecord(
                         reader.readVarLong(),
                         KeyCodec.readKey(reader),
                         reader.readLong(),
                         reader.readVarLong(),
-                        reader.readVarLong());
-                if (record.account == account && record.key.equals(key) && record.timeMillis >= cutoffMillis) {
-                    return record;
-                }
-            }
-        }
-        return null;
+                        reader.readVarLong())
+                : null;
     }
 
     void writeTo(ByteWriter writer) {

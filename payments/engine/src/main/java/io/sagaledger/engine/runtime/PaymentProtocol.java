@@ -7,6 +7,7 @@ import io.sagaledger.engine.PaymentMachine;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.history.StoredTransferRow;
+import io.sagaledger.engine.history.TimeSearch;
 import io.sagaledger.engine.level1.EntryTranslator;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
@@ -28,6 +29,7 @@ import io.sagaledger.replica.machine.KeyHashPredictor;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ShardCapacity;
@@ -37,6 +39,8 @@ import java.util.function.Supplier;
 
 /** Connects the payment state machine, and its requests and responses, to the replica runtime. */
 public final class PaymentProtocol implements MachineProtocol {
+    public static final RecordTimeReader RECORD_TIME_READER = TimeSearch::readAppendMillis;
+
     public static final PaymentProtocol INSTANCE =
             new PaymentProtocol(Retention.DEFAULT, ScratchSpace.HEAP, PageCopier.UNLIMITED);
 

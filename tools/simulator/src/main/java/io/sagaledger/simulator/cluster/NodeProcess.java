@@ -213,8 +213,9 @@ public final class NodeProcess {
                 ClusterContext.CLUSTER_ID,
                 node.getId(),
                 bootNonce,
-                StorageSizes.createSmall(BLOCK_RECORD_COUNT),
-                PaymentProtocol.createKeyHashPredictor(KEY_HASH_SEED));
+                node.hasProductionStorage() ? StorageSizes.DEFAULT : StorageSizes.createSmall(BLOCK_RECORD_COUNT),
+                PaymentProtocol.createKeyHashPredictor(KEY_HASH_SEED),
+                PaymentProtocol.RECORD_TIME_READER);
         var ports = new StoragePorts(
                 node.getDisk().mount(tasks::isAlive),
                 node.getWitness(),
@@ -234,7 +235,7 @@ public final class NodeProcess {
                         readThreads.createExecutor(delayNanos),
                         Runnable::run,
                         ArchiveLimits.MAX,
-                        LOCAL_HISTORY_MILLIS));
+                        node.hasProductionStorage() ? null : LOCAL_HISTORY_MILLIS));
         return NodeStorage.open(config, ports);
     }
 

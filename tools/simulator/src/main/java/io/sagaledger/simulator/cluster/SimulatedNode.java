@@ -45,6 +45,7 @@ public final class SimulatedNode {
     private @Nullable TaskGroup tasks;
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private long freeHistoryBytes = ShardCapacity.UNLIMITED_BYTES;
+    private boolean productionStorage;
     private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
     private Footprint capacity = Footprint.ZERO;
@@ -73,6 +74,15 @@ public final class SimulatedNode {
     /** Sets the free disk space that the node reports, which does not change as it writes. */
     public void setFreeHistoryBytes(long freeHistoryBytes) {
         this.freeHistoryBytes = freeHistoryBytes;
+    }
+
+    boolean hasProductionStorage() {
+        return productionStorage;
+    }
+
+    /** From the next start, the node has the default file sizes and the replicated period of local history, instead of tiny ones. */
+    public void enableProductionStorage() {
+        productionStorage = true;
     }
 
     public FeatureLevelConfig getFeatureLevels() {

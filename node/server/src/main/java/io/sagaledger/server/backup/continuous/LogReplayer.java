@@ -124,7 +124,8 @@ final class LogReplayer implements StorageListener {
                         NODE,
                         0,
                         StorageSizes.createDefault(StorageSizes.DEFAULT.recentKeyCount(), INDEX_CACHE_BYTES),
-                        PaymentProtocol.createKeyHashPredictor(keyHashSeed)),
+                        PaymentProtocol.createKeyHashPredictor(keyHashSeed),
+                        PaymentProtocol.RECORD_TIME_READER),
                 new StoragePorts(
                         fileSystem,
                         Witness.NONE,

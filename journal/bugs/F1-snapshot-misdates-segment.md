@@ -1,0 +1,38 @@
+# F1: A snapshot's history is dated at the replica's departure
+
+Found by a model acting as an independent tester.
+
+## How it showed
+
+With an archive, a site returned after 50 hours and installed a snapshot. Then 200 of 200 retries paid twice. With `history_days` 2,
+transfers of the last minutes were deleted at all five sites. After an absence of two minutes, an export had 0 of 8,000 rows.
+
+## Cause
+
+`HistoryLog.adoptState` took the snapshot's pages and kept the replica's old log time. The next `advanceTime` crossed a seal period and
+ended the segment with that old time. Key expiry, deletion, the search by time and the lookup of refund totals all take a segment's time as
+an upper bound of its records. The wrong time then spread: to peers in snapshots, to backups, and to the archive's catalog with the upload.
+As the uploader, the replica also raised the catalog's first page to its own, which deleted the history everywhere.
+
+## Fix
+
+- `adoptState` takes the snapshot's time before anything can seal.
+- Stored times are checked against records, in `TimeBounds`. Records are in log order, so the first one after a segment bounds all of
+  that segment. A replica raises its segment times to that bound when it opens and when it installs a snapshot. The uploader checks the bound
+  before it releases a segment or expires its keys or pages, and `restore` before it omits keys.
+- `MissingPageGuard` makes a replica that lacks unexpired, unreleased pages yield the uploads to another. All replicas lack such pages after
+  the retention is lengthened, so the owner continues if nobody offers during 60 s in which it reaches the archive.
+
+No stored byte changes its format. The costs are one read of 14 KiB per hourly file at startup (2,160 per shard with 90 days of local history),
+up to one archive read per expiring segment, and the 60 s above. Keys and history that 0.3.0 has already dropped do not return.
+
+## Rejected
+
+A running maximum of the stored times is still too low. The next segment's time is no bound either, because a replica that installs a
+snapshot from one with a wrong time adds a second one after it.
+
+## Tests
+
+`SnapshotRetentionScenarioTest` simulates the absence and the return. It needs production file sizes: with the simulator's files of 4 KiB and
+seals every second, it passed without the fix. `SegmentTimeTest` and `RestoredHistoryTest` start from wrong stored times and from an owner that
+has deleted too much.
