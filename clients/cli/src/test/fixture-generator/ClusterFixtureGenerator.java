@@ -20,7 +20,7 @@ import java.util.stream.*;
 import java.util.zip.*;
 
 /**
- * Writes level2-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.2.0; see
+ * Writes level3-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.3.0; see
  * docs/compatibility.md for the command.
  */
 final class ClusterFixtureGenerator {
@@ -229,6 +229,10 @@ final class ClusterFixtureGenerator {
         api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/retention", null, "{'key_hours':96,'local_history_hours':120,'history_days':100}"));
         api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/delta", null, "{'quotas':{'accounts':2,'open_sagas':2}}"));
         tokens.put("delta", createToken("delta").get("token").asText());
+        api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/currencies/PTS", null, ""));
+        api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/suspended", null, "{'account_id_ranges':[{'from':50,'to':59}]}"));
+        tokens.put("suspended", createToken("suspended").get("token").asText());
+        tokens.put("viewer", api.fetchJson(createWrite(OPERATOR, "POST", "/v1/operators/auditor/tokens", null, "{'role':'viewer'}")).get("token").asText());
     }
 
     private JsonNode createToken(String participant) throws Exception {
@@ -261,6 +265,14 @@ final class ClusterFixtureGenerator {
         api.fetchJson(createWrite(OPERATOR, "POST", "/v1/participants/delta/holds/release", null, ""));
         waitForOutcome(released, "rejected");
         holdFunds("hold-within-quota", 31, 11, 100, LONG_TIMEOUT_MILLIS);
+        createAccount(40, "alpha", "EUR", 100_000, "{}");
+        createAccount(41, "alpha", "EUR", 100_000, "{}");
+        createAccount(42, "beta", "EUR", 0, "{}");
+        createAccount(50, "suspended", "EUR", 100, "{}");
+        api.fetchJson(createWrite(OPERATOR, "PATCH", "/v1/participants/suspended", "suspension", "{'status':'suspended'}"));
+        // A retry that was applied again would leave the account frozen.
+        sendAndRecordRetry(createWrite("alpha", "PATCH", "/v1/accounts/41", "keyed-freeze", "{'status':'frozen'}"));
+        updateAccount("alpha", 41, "{'status':'open'}");
         updateAccount(OPERATOR, 3, "{'status':'frozen'}");
         updateAccount("alpha", 4, "{'status':'frozen'}");
         updateAccount("alpha", 5, "{'status':'closed'}");
@@ -296,6 +308,7 @@ final class ClusterFixtureGenerator {
         createKeySpellings(prefix);
         createHolds(prefix);
         createApprovals(prefix);
+        createLevel3Transfers(prefix);
         submitKeyed(createWrite(OPERATOR, "POST", "/v1/fees/EUR/sweeps", prefix + "sweep", "{'account':30}"), "completed");
         if (prefix.isEmpty()) {
             // The refund totals of the first run move to the history, and those of the second stay in memory.
@@ -335,6 +348,18 @@ final class ClusterFixtureGenerator {
         changeIssuance("deposits", prefix + "closed-deposit", 12, 10, "payee_closed");
         changeIssuance("withdrawals", prefix + "excess-withdrawal", 13, 9_000_000, "insufficient_funds");
         changeIssuance("deposits", prefix + "over-issuance", 19, 1_001, "issuance_limit_exceeded");
+    }
+
+    private void createLevel3Transfers(String prefix) throws Exception {
+        String template = "{'legs':[{'payer':40,'payee':42,'amount':100},{'payer':41,'payee':%d,'amount':200}],'metadata':{'cart':'42'}}";
+        for (long payee : List.of(11L, 12L)) {
+            JsonNode group = sendAndRecordRetry(createWrite("alpha", "POST", "/v1/transfer-groups", prefix + "group-" + payee, template, payee));
+            checkCondition(getOutcome(group).equals(payee == 11 ? "completed" : "payee_closed"), "unexpected group=" + group);
+            retries.add(createGet("alpha", "/v1/transfer-groups/" + group.get("id").asText()));
+        }
+        submitKeyed(createWrite("alpha", "POST", "/v1/holds", prefix + "voidable-hold",
+                "{'payer':40,'payee':42,'amount':100,'timeout_ms':%d,'voidable':true,'metadata':{'room':'7'}}", LONG_TIMEOUT_MILLIS), "held");
+        transferFunds(prefix + "suspended-payee", 40, 50, 10, "payee_suspended");
     }
 
     private void createKeySpellings(String prefix) throws Exception {
@@ -496,8 +521,8 @@ final class ClusterFixtureGenerator {
                 cursor = api.fetchJson(requests.getLast()).path("next_cursor").textValue();
             }
         }
-        Stream.of("/v1/participants", "/v1/fees", "/v1/retention", "/v1/holds?account=31", "/v1/audit?deep=true").forEach(path -> requests.add(createGet(OPERATOR, path)));
-        Stream.of("revoked", "beta").forEach(caller -> requests.add(createGet(caller, "/v1/accounts/1")));
+        Stream.of("/v1/currencies", "/v1/participants", "/v1/fees", "/v1/retention", "/v1/holds?account=31", "/v1/audit?deep=true").forEach(path -> requests.add(createGet(OPERATOR, path)));
+        Stream.of("revoked", "beta", "viewer").forEach(caller -> requests.add(createGet(caller, "/v1/accounts/1")));
         List<Exchange> exchanges = new ArrayList<>();
         for (ApiRequest request : requests) {
             ApiResponse response = api.sendUntilDefinite(request);

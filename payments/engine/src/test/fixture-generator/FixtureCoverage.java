@@ -1,5 +1,6 @@
 package io.sagaledger.engine.replay;
 
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
@@ -17,8 +18,9 @@ final class FixtureCoverage {
     private FixtureCoverage() {}
 
     static void checkCoverage(Map<String, Integer> coverage) {
-        List<String> required = new ArrayList<>(List.of("partial capture", "refund of a refund", "refund total from history", "shrunk tables",
-                "snapshot with cancel notices", "snapshot after resumption with loss=true", "snapshot after resumption with loss=false",
+        List<String> required = new ArrayList<>(List.of("partial capture", "completed leg", "refund total from history", "shrunk tables",
+                "snapshot with PAYER CANCEL_NOTICE", "snapshot with PAYEE CANCEL_NOTICE", "snapshot with PAYEE CREDIT_NOTICE",
+                "snapshot after resumption with loss=true", "snapshot after resumption with loss=false",
                 "message after suspension",
                 "snapshot with debitMissing=true", "snapshot with debitMissing=false", "reused credit", "problem QUOTA_EXCEEDED",
                 "no room for open sagas", "no room for accounts", "no room for history", "no room for recent refunds"));
@@ -28,8 +30,8 @@ final class FixtureCoverage {
         Arrays.stream(TransferKind.values()).forEach(kind -> required.add("completed " + kind));
         List.of("RETRY", "CUT", "TIMERS").forEach(type -> required.add("command " + type));
         List.of("APPROVING", "HELD", "CREDITING").forEach(state -> required.add("snapshot with " + state));
-        for (Class<?> parent : List.of(Message.class, ChannelControl.class)) {
-            Arrays.stream(parent.getPermittedSubclasses()).forEach(type -> required.add("snapshot after " + type.getSimpleName()));
+        for (Class<?> parent : List.of(Message.class, GroupMessage.class, ChannelControl.class)) {
+            Arrays.stream(parent.getPermittedSubclasses()).filter(Class::isRecord).forEach(type -> required.add("snapshot after " + type.getSimpleName()));
         }
         Operations.ALL.stream().filter(spec -> spec.workClass().isWrite()).forEach(spec -> required.add("write " + spec));
         coverage.forEach((item, count) -> System.out.println(count + "\t" + item));

@@ -2,6 +2,30 @@ package io.sagaledger.engine.replay;
 
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
+import java.util.ArrayList;
+import java.util.Map;
+import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.model.operation.settings.UpdateParticipant;
+import io.sagaledger.model.operation.settings.RotateSigningSecret;
+import io.sagaledger.model.operation.settings.RetireSigningSecrets;
+import io.sagaledger.model.operation.settings.RegisterCurrency;
+import io.sagaledger.model.operation.settings.RevokeOperatorToken;
+import io.sagaledger.model.operation.settings.CreateOperatorToken;
+import io.sagaledger.model.operation.loss.EndLossBooking;
+import io.sagaledger.model.operation.loss.BookLoss;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.ParticipantStatus;
+import io.sagaledger.model.ParticipantControls;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.OperatorAction;
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
@@ -25,7 +49,7 @@ import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -57,10 +81,18 @@ final class RandomCommands {
     }
 
     void submitRandomCommand() {
-        int choice = random.nextInt(125);
+        int choice = random.nextInt(155);
         long account = selectAccount();
         RecordedShard shard = cluster.shards.get(SHARDING.getShard(account));
-        if (choice < 20) {
+        if (choice >= 143) {
+            createGroup();
+        } else if (choice >= 130) {
+            submitVerdict();
+        } else if (choice >= 127) {
+            changeLevel3Settings();
+        } else if (choice >= 125) {
+            bookLoss(shard);
+        } else if (choice < 20) {
             createTransfer(false);
         } else if (choice < 35) {
             createTransfer(true);
@@ -96,8 +128,9 @@ final class RandomCommands {
             shard.builder.addTimers(shard.selectEpoch(), 1 + random.nextInt(6));
             shard.coverage.add("command TIMERS");
         } else if (choice < 95) {
-            shard.listCancelNotices().stream().limit(2)
-                    .forEach(task -> cluster.submitWrite(Principal.OPERATOR, new RecordCancelDelivered(task.id(), shard.selectEpoch())));
+            shard.listNotices().stream().limit(2)
+                    .forEach(task -> cluster.submitWrite(Principal.OPERATOR, 
+                            new RecordNoticeDelivered(shard.index, task.id().sequence(), task.role(), shard.selectEpoch())));
         } else if (choice < 97) {
             cluster.submitWrite(Principal.OPERATOR, new SweepFees(account, createKey(), random.nextInt(4) == 0 ? "EUR" : getCurrency(account)));
         } else if (choice < 99) {
@@ -158,7 +191,64 @@ final class RandomCommands {
         int choice = random.nextInt(10);
         AccountStatus status = choice == 0 ? AccountStatus.CLOSED : choice < 3 ? AccountStatus.FROZEN : choice < 9 ? AccountStatus.OPEN : null;
         Limits limits = status == null || random.nextInt(4) == 0 ? generateLimits() : null;
-        cluster.submitWrite(random.nextBoolean() ? Principal.OPERATOR : selectPrincipal(account), new UpdateAccount(account, status, limits));
+        long expectedVersion = random.nextInt(6) == 0 ? 1 + random.nextInt(3) : UpdateAccount.ANY_VERSION;
+        submitFenced(random.nextBoolean() ? Principal.OPERATOR : selectPrincipal(account), new UpdateAccount(account, status, limits, expectedVersion));
+    }
+
+    private void submitFenced(Principal principal, Request.Fenceable write) {
+        long deadlineMillis = cluster.timeMillis + (random.nextInt(10) == 0 ? 0 : FencedWrite.TIMEOUT_MILLIS);
+        cluster.submitWrite(principal, random.nextInt(3) == 0 ? write : new FencedWrite(write, deadlineMillis, random.nextBoolean() ? createKey() : null));
+    }
+
+    private void createGroup() {
+        long firstPayer = selectAccount();
+        boolean hasOneParticipant = random.nextBoolean();
+        List<GroupLeg> legs = new ArrayList<>();
+        for (int legCount = 2 + random.nextInt(3), attempt = 0; legs.size() < legCount && attempt < 100; attempt++) {
+            Response.Account payer = cluster.accounts.get(hasOneParticipant ? (firstPayer + 5L * random.nextInt(10)) % 50 : selectAccount());
+            long payee = selectAccount();
+            if (payer != null && payer.id() != payee && (payer.currency().equals(getCurrency(payee)) || random.nextInt(20) == 0)) {
+                legs.add(new GroupLeg(legs.size(), payer.id(), payee, 1 + random.nextInt(2_000), payer.currency(), payer.participantId()));
+            }
+        }
+        if (legs.size() >= CreateTransferGroup.MIN_LEG_COUNT) {
+            cluster.submitWrite(hasOneParticipant ? selectPrincipal(legs.getFirst().payer()) : Principal.OPERATOR,
+                    new CreateTransferGroup(createKey(), legs, 500 + random.nextInt(10_000), null, generateMetadata()));
+        }
+    }
+
+    private Metadata generateMetadata() {
+        return random.nextInt(4) == 0 ? Metadata.of(Map.of("cart", "c" + cluster.requestCount)) : Metadata.EMPTY;
+    }
+
+    private void bookLoss(RecordedShard shard) {
+        cluster.bookings.forEach((id, booking) -> {
+            cluster.submitWrite(Principal.OPERATOR, new BookLoss(booking.account(), booking.key(), booking.missingAmount()));
+            cluster.submitWrite(Principal.OPERATOR, new EndLossBooking(id, booking.key(), random.nextInt(4) > 0));
+        });
+        cluster.bookings.clear();
+        shard.listLosses().stream().limit(1).forEach(loss ->
+                cluster.submitWrite(Principal.OPERATOR, new BeginLossBooking(loss.id(), loss.payee(), loss.currency())));
+    }
+
+    private void changeLevel3Settings() {
+        String name = PARTICIPANTS.get(random.nextInt(PARTICIPANTS.size()));
+        switch (random.nextInt(10)) {
+            case 0 -> submitFenced(Principal.OPERATOR, new RotateSigningSecret(name, "secret-" + cluster.requestCount));
+            case 1 -> submitFenced(Principal.OPERATOR, new RetireSigningSecrets(name));
+            case 2 -> submitFenced(Principal.OPERATOR, new RegisterCurrency("PTS", random.nextBoolean()));
+            case 3 -> {
+                cluster.submitWrite(Principal.OPERATOR, new CreateOperatorToken("auditor", OperatorRole.VIEWER, createTokenHash()));
+                int tokenId = Settings.toId(cluster.shards.getLast().getSettings().version() + 1);
+                cluster.submitWrite(Principal.OPERATOR, new RevokeOperatorToken("auditor", tokenId + random.nextInt(2)));
+            }
+            case 4 -> cluster.submitWrite(Principal.OPERATOR, new RecordAction(0, new OperatorAction("drain_node", "s1n1")));
+            default -> {
+                ParticipantStatus status = random.nextInt(4) == 0 ? ParticipantStatus.SUSPENDED : ParticipantStatus.ACTIVE;
+                submitFenced(Principal.OPERATOR, new UpdateParticipant(new PutParticipant(name, Patch.ofAbsent(), Patch.ofAbsent(), "unused",
+                        Patch.of(random.nextBoolean() ? "https://" + name + ".example/credit" : null), new ParticipantControls.Change(status, null))));
+            }
+        }
     }
 
     void createTransfer(boolean hold) {
@@ -168,25 +258,34 @@ final class RandomCommands {
         String reference = random.nextInt(4) == 0 ? "Rechnung \u2116" + cluster.requestCount : null;
         if (payer != payee) {
             cluster.submitWrite(selectPrincipal(payer), new CreateTransfer(
-                    payer, createKey(), payee, generateAmount(payer), timeoutMillis, reference, hold, random.nextBoolean()));
+                    payer, createKey(), payee, generateAmount(payer), timeoutMillis, reference, hold, random.nextBoolean())
+                    .withOptions(null, TransferAttributes.of(generateMetadata(), hold && random.nextBoolean())));
         }
     }
 
     private void decideHold() {
+        if (random.nextInt(5) == 0) {
+            selectTransfer(transfer -> transfer.state() == TransferState.HELD)
+                    .ifPresent(hold -> cluster.submitWrite(selectPrincipal(hold.payer()), new VoidHold(hold.id())));
+            return;
+        }
         boolean anyState = random.nextInt(8) == 0;
         selectTransfer(transfer -> anyState || transfer.state() == TransferState.HELD).ifPresent(hold -> cluster.submitWrite(
                 selectPrincipal(hold.payee()),
                 switch (random.nextInt(4)) {
-                    case 0 -> new RejectHold(hold.id());
+                    case 0 -> new RejectHold(hold.id(), random.nextBoolean() ? "AM04" : null);
                     case 1 -> new AcceptHold(hold.id(), 0);
                     default -> new AcceptHold(hold.id(), 1 + random.nextLong(hold.amount() * 11 / 10 + 1));
                 }));
     }
 
     private void submitVerdict() {
-        selectTransfer(transfer -> transfer.state() == TransferState.APPROVING).ifPresent(transfer -> cluster.submitWrite(
-                selectPrincipal(transfer.payer()),
-                new SubmitVerdict(transfer.id(), random.nextInt(5) > 0, cluster.shards.get(transfer.id().shard()).selectEpoch())));
+        selectTransfer(transfer -> transfer.state() == TransferState.APPROVING).ifPresent(transfer -> {
+            ApprovalRole role = transfer.creditApprovalRequested() ? ApprovalRole.PAYEE : ApprovalRole.PAYER;
+            boolean approved = random.nextInt(5) > 0;
+            cluster.submitWrite(selectPrincipal(role == ApprovalRole.PAYEE ? transfer.payee() : transfer.payer()), new SubmitVerdict(
+                    transfer.id(), role, approved, cluster.shards.get(transfer.id().shard()).selectEpoch(), approved ? null : "AC04"));
+        });
     }
 
     /** Prefers few originals, so that several refunds share one counter. */
@@ -216,7 +315,7 @@ final class RandomCommands {
             case 3 -> cluster.submitWrite(Principal.OPERATOR, new PutFee(
                     getCurrency(selectAccount()), new Settings.FeeSchedule(random.nextInt(5), random.nextInt(300))));
             case 4 -> cluster.submitWrite(Principal.OPERATOR, new PutRetention(
-                    24 + random.nextInt(48), 0, random.nextBoolean() ? Patch.ofAbsent() : Patch.of(2_400), Retention.DEFAULT));
+                    24 + random.nextInt(48), 0, random.nextBoolean() ? Patch.ofAbsent() : Patch.of(2_400), Patch.ofAbsent(), Retention.DEFAULT));
             case 5, 6, 7, 8 -> cluster.submitWrite(Principal.OPERATOR, new PutParticipant(name, Patch.ofAbsent(),
                     Patch.of(random.nextBoolean() ? null : new Quotas(10 + random.nextInt(40), 5 + random.nextInt(80))), "unused"));
             default -> cluster.submitWrite(Principal.OPERATOR, new PutProperty(

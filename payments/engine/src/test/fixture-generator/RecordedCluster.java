@@ -27,6 +27,7 @@ final class RecordedCluster {
     final List<RecordedShard> shards = new ArrayList<>();
     final Map<TransferId, Response.Transfer> transfers = new LinkedHashMap<>();
     final Map<Long, Response.Account> accounts = new HashMap<>();
+    final Map<TransferId, Response.LossBooking> bookings = new LinkedHashMap<>();
     final Map<Long, Submission> submissions = new HashMap<>();
     final ArrayDeque<Submission> resubmissions = new ArrayDeque<>();
     long timeMillis = 1_790_000_000_000L;
@@ -53,10 +54,10 @@ final class RecordedCluster {
     /** Adds the current total, as the gateway does. */
     private CreateRefund addRefundTotal(CreateRefund refund) {
         Response total = shards.get(SHARDING.getShard(refund.account()))
-                .executeRead(new GetRefundTotal(refund.account(), refund.original(), refund.originalFinishedAtMillis(), true));
+                .executeRead(new GetRefundTotal(refund.account(), refund.original(), refund.originalFinishedAtMillis(), 0, true));
         return total instanceof Response.RefundTotal stored
                 ? new CreateRefund(refund.account(), refund.key(), refund.payee(), refund.amount(), refund.original(),
-                        refund.originalCapturedAmount(), refund.originalFinishedAtMillis(), stored)
+                        refund.originalCapturedAmount(), refund.originalFinishedAtMillis(), stored, refund.reasonCode(), refund.timeoutMillis())
                 : refund;
     }
 
@@ -72,7 +73,7 @@ final class RecordedCluster {
         resubmissions.clear();
         lost.appliedRequestIds.removeAll(shard.appliedRequestIds);
         lost.appliedRequestIds.stream().map(submissions::get)
-                .filter(submission -> submission.write() instanceof Request.Payment && random.nextInt(3) > 0)
+                .filter(submission -> submission.write() instanceof Request.KeyedWrite && random.nextInt(3) > 0)
                 .forEach(lostSubmissions::add);
         shard.startTerm(Math.max(lost.term + 20_000, timeMillis));
         return shard;

@@ -2,11 +2,15 @@ package io.sagaledger.engine.replay;
 
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
+import io.sagaledger.replica.log.EntryDecoder;
+import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.PaymentProtocol;
@@ -16,9 +20,8 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.channel.ChannelControl;
@@ -39,7 +42,6 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     final ReplicatedStateMachine machine;
     final ShardState state;
     final EntryApplier applier;
-    final EntryBuilder builder = new EntryBuilder();
+    final EntryBuilder builder = new EntryBuilder(PaymentProtocol.INSTANCE);
     final List<LoggedEntry> log = new ArrayList<>();
     final Set<Long> appliedRequestIds = new TreeSet<>();
     /** A recovery rebuilds it, so it omits what only lost entries covered. */
@@ -79,7 +81,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         this.index = index;
         machine = PaymentProtocol.INSTANCE.createMachine(new MachineConfig(index, SHARDING, KEY_HASH_SEED), this, this::handleEffect);
         state = new ShardState(LogPosition.INITIAL, channels, machine);
-        applier = new EntryApplier(PaymentProtocol.INSTANCE, FeatureLevelConfig.DEFAULT, index, index, state, this);
+        applier = new EntryApplier(PaymentProtocol.INSTANCE, new EntryDecoder(PaymentProtocol.INSTANCE), FeatureLevelConfig.DEFAULT, index, index, state, this);
         writeLine("shard", index, SHARDING.shardCount(), KEY_HASH_SEED);
     }
 
@@ -91,19 +93,25 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         return (Settings) machine.getSettings();
     }
 
-    List<ApprovalTask> listCancelNotices() {
-        return machine.listEndpointCalls().stream().map(ApprovalTask.class::cast).filter(ApprovalTask::cancel).toList();
+    List<ApprovalTask> listNotices() {
+        return machine.listEndpointCalls().stream().map(ApprovalTask.class::cast).filter(ApprovalTask::isNotice).toList();
     }
 
     List<Losses.Transfer> listLosses() {
-        return ((Response.Audit) executeRead(new GetAudit(true))).losses().transfers();
+        return ((Response.LossPage) executeRead(new ListLosses(index, 0, 1_000, true))).losses().stream().map(Losses.Listing::transfer).toList();
     }
 
     Response executeRead(Request read) {
         ApplyResult result = machine.executeRead(Principal.OPERATOR, read);
-        while (result instanceof ApplyResult.Deferred deferred) {
-            result = deferred.task().apply(this);
-            if (result instanceof ApplyResult.Ready(Response.RefundTotal total) && total.amount() > 0) {
+        while (!(result instanceof ApplyResult.Ready)) {
+            boolean readsHistory = result instanceof ApplyResult.Deferred;
+            result = switch (result) {
+                case ApplyResult.Deferred deferred -> deferred.task().apply(this);
+                case ApplyResult.BulkRead bulk -> bulk.read();
+                case ApplyResult.GenerationRead pending -> pending.read().apply(_ -> 0);
+                default -> new ApplyResult.Ready(new Response.Problem(ErrorCode.NO_QUORUM, "the read waits for a later entry"));
+            };
+            if (readsHistory && result instanceof ApplyResult.Ready(Response.RefundTotal total) && total.amount() > 0) {
                 coverage.add("refund total from history");
             }
         }
@@ -146,9 +154,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     }
 
     private void addControl(ChannelControl control) {
-        ByteWriter encoded = new ByteWriter();
-        control.writeTo(encoded);
-        builder.addChannelControl(new ByteReader(encoded.toByteArray()));
+        builder.addChannelControl(control);
         events.add(control.getClass().getSimpleName());
     }
 
@@ -162,7 +168,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
             long sequence = channels.getAppliedSequence(source.index) + 1;
             boolean deliverable = sequence > outbox.getTrimmedSequence() && (!source.isSuspended(this) || isSuspended(source));
             for (; deliverable && sequence <= outbox.getLastSequence() && (deliverAll || random.nextInt(16) > 0); sequence++) {
-                builder.addMessage(source.index, sequence, outbox.get(sequence));
+                builder.addMessage(new ChannelMessage(source.index, sequence, outbox.get(sequence)), true);
                 if (isSuspended(source)) {
                     coverage.add("message after suspension");
                 }
@@ -182,6 +188,9 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         log.add(new LoggedEntry(entry, Set.copyOf(events)));
         writeLine("entry", entry.index(), entry.term(), entry.timeMillis(), entry.leaderSite(), formatBytes(entry.payload()));
         applier.applyEntry(entry);
+        if (machine.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+            writeLine("hash", state.computeHash());
+        }
         // A snapshot after each type of message has the state that awaits its answer, such as a recall in progress.
         events.removeIf(event -> eventCounts.merge(event, 1, Integer::sum) != 2);
         events.forEach(event -> coverage.add("snapshot after " + event));
@@ -200,9 +209,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
                 .map(Response.Transfer::state)
                 .distinct()
                 .forEach(open -> coverage.add("snapshot with " + open));
-        if (!listCancelNotices().isEmpty()) {
-            coverage.add("snapshot with cancel notices");
-        }
+        listNotices().forEach(notice -> coverage.add("snapshot with " + notice.role() + " " + notice.type()));
         listLosses().stream()
                 .map(Losses.Transfer::debitMissing)
                 .distinct()
@@ -228,16 +235,13 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         writeMessage(destination, channels.appendMessage(destination, payload));
         Message message = MessageCodec.readMessage(new ByteReader(payload.toByteArray()));
         events.add(message.getClass().getSimpleName());
-        if (message instanceof Message.StepRequest request) {
-            events.add("request of " + request.step());
+        if (message instanceof StepRequest request) {
+            events.add("request of " + request.getStep());
         }
     }
 
     private void writeMessage(int destination, ByteWriter content) {
-        ByteReader reader = new ByteReader(content.toByteArray());
-        ChannelState.Header header = ChannelState.Header.readFrom(reader);
-        writeLine("message", destination, channels.getOutboxes().getLastSequence(destination), header.acknowledgedSequence(),
-                header.cutNumber(), formatBytes(Arrays.copyOfRange(content.toByteArray(), reader.getPosition(), content.size())));
+        writeLine("sent", destination, channels.getOutboxes().getLastSequence(destination), formatBytes(content.toByteArray()));
     }
 
     @Override
@@ -245,6 +249,9 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         coverage.add("write " + ((Request) write).getSpec());
         if (result != null) {
             appliedRequestIds.add(requestId);
+        }
+        if (write instanceof BeginLossBooking begin && result instanceof ApplyResult.Ready(Response.LossBooking booking)) {
+            cluster.bookings.put(begin.id(), booking);
         }
         if (result instanceof ApplyResult.Resubmit && cluster.submissions.containsKey(requestId)) {
             cluster.resubmissions.add(cluster.submissions.get(requestId));
@@ -260,6 +267,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         switch (response) {
             case Response.Account account -> cluster.accounts.put(account.id(), account);
             case Response.Transfer transfer -> recordTransfer(transfer);
+            case Response.GroupStatus group -> coverage.add("reason " + group.reason());
             case Response.Problem problem when problem.code() == ErrorCode.CAPACITY_EXCEEDED ->
                 coverage.add(problem.detail().replaceAll(".*(no room for) more (.*) of this participant.*", "$1 $2"));
             case Response.Problem problem -> coverage.add("problem " + problem.code());
@@ -281,8 +289,8 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         if (transfer.capturedAmount() < transfer.amount()) {
             coverage.add("partial capture");
         }
-        if (cluster.transfers.get(transfer.refundOf()) instanceof Response.Transfer original && original.kind() == TransferKind.REFUND) {
-            coverage.add("refund of a refund");
+        if (transfer.attributes().group() != null) {
+            coverage.add("completed leg");
         }
         // The clocks of two shards differ by less than 100 ms.
         long startMillis = transfer.steps().getFirst().timeMillis();

@@ -3,18 +3,24 @@ package io.sagaledger.engine.replay;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** A history in memory that assigns offsets as HistoryLog does, and writes a line for each record. */
+/** A history in memory that assigns offsets as ReplayedShard does, and writes a line for each record. */
 class RecordingHistory implements HistoryWriter, HistoryReader {
     private static final HexFormat HEX = HexFormat.of();
 
-    private record StoredRecord(Long keyHash, byte[] content) {}
+    private record StoredRecord(Long keyHash, int rowType, long[] row, byte[] content) {
+        HistoryRecord toRecord() {
+            return new HistoryRecord(keyHash != null, keyHash == null ? 0 : keyHash, rowType, row.clone(), new ByteReader(content));
+        }
+    }
 
     final StringBuilder transcript = new StringBuilder();
     private final TreeMap<Long, StoredRecord> records = new TreeMap<>();
@@ -38,14 +44,39 @@ class RecordingHistory implements HistoryWriter, HistoryReader {
         return storeRecord(keyHash, record);
     }
 
+    @Override
+    public long appendRow(int rowType, long[] row, int rowWidth) {
+        return storeRow(null, rowType, Arrays.copyOf(row, rowWidth), new byte[0]);
+    }
+
+    @Override
+    public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        return storeRow(keyHash, rowType, Arrays.copyOf(row, rowWidth), content.clone());
+    }
+
     private long storeRecord(Long keyHash, ByteWriter record) {
         long offset = nextOffset;
         ByteWriter header = new ByteWriter();
         header.writeVarLong(2L * record.size() + (keyHash == null ? 0 : 1));
         nextOffset += header.size() + (keyHash == null ? 0 : Long.BYTES) + record.size();
-        records.put(offset, new StoredRecord(keyHash, record.toByteArray()));
-        writeLine("record", offset, keyHash == null ? "-" : HEX.toHexDigits(keyHash), formatBytes(record.toByteArray()));
+        records.put(offset, new StoredRecord(keyHash, HistoryRecord.NO_ROW, HistoryRecord.EMPTY_ROW, record.toByteArray()));
+        writeLine("record", offset, formatKeyHash(keyHash), formatBytes(record.toByteArray()));
         return offset;
+    }
+
+    private long storeRow(Long keyHash, int rowType, long[] row, byte[] content) {
+        records.put(nextOffset, new StoredRecord(keyHash, rowType, row, content));
+        writeLine("row", nextOffset, formatKeyHash(keyHash), rowType, Arrays.toString(row).replace(" ", ""), formatBytes(content));
+        return nextOffset++;
+    }
+
+    private static String formatKeyHash(Long keyHash) {
+        return keyHash == null ? "-" : HEX.toHexDigits(keyHash);
+    }
+
+    @Override
+    public long getFirstOffset() {
+        return 1;
     }
 
     @Override
@@ -59,30 +90,29 @@ class RecordingHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public ByteReader readRecord(long offset) {
-        return records.containsKey(offset) ? new ByteReader(records.get(offset).content()) : null;
+    public HistoryRecord readRecord(long offset) {
+        return records.containsKey(offset) ? records.get(offset).toRecord() : null;
     }
 
     @Override
-    public List<IndexedRecord> findByKeyHash(long keyHash) {
+    public List<HistoryRecord> findByKeyHash(long keyHash) {
         return records.reversed().values().stream()
                 .filter(stored -> Objects.equals(stored.keyHash(), keyHash))
-                .map(stored -> new IndexedRecord(keyHash, new ByteReader(stored.content())))
+                .map(StoredRecord::toRecord)
                 .toList();
     }
 
     @Override
     public void visitRecords(long minOffset, RecordVisitor visitor) {
-        for (StoredRecord stored : records.tailMap(minOffset).values()) {
-            boolean indexed = stored.keyHash() != null;
-            if (!visitor.visitRecord(indexed, indexed ? stored.keyHash() : 0, new ByteReader(stored.content()))) {
+        for (Map.Entry<Long, StoredRecord> stored : records.tailMap(minOffset).entrySet()) {
+            if (!visitor.visitRecord(stored.getKey(), stored.getValue().toRecord())) {
                 return;
             }
         }
     }
 
     @Override
-    public Scan scanIndexed(long offset, int limit) {
+    public Scan scanRecords(long offset, int limit, int extraRowType) {
         throw new UnsupportedOperationException("the generator reads no events");
     }
 

@@ -5,6 +5,12 @@ import static io.sagaledger.engine.replay.RandomCommands.DAY_MILLIS;
 import static io.sagaledger.engine.replay.RandomCommands.PARTICIPANTS;
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
+import java.util.stream.LongStream;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.Response;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Settings;
@@ -34,7 +40,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes level2-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.2.0; see
+ * Writes level3-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.3.0; see
  * docs/compatibility.md for the command and the line format.
  */
 final class ReplayFixtureGenerator {
@@ -52,16 +58,17 @@ final class ReplayFixtureGenerator {
         commands = new RandomCommands(cluster, random);
     }
 
-    /** The arguments are the paths of level1-replay.zip and of the output. */
+    /** The arguments are the paths of level1-replay.zip, of level2-replay.zip and of the output, and the seed of the first run. */
     public static void main(String[] arguments) throws IOException {
         Map<String, Integer> coverage = new TreeMap<>();
-        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[1])))) {
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[2])))) {
             output.setLevel(Deflater.BEST_COMPRESSION);
             List<String> runNames = List.of("upgraded", "recovered");
             for (String runName : runNames) {
-                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(2 + runNames.indexOf(runName));
+                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(Long.parseLong(arguments[3]) + runNames.indexOf(runName));
                 if (runName.equals("upgraded")) {
-                    generator.applyLevel1Logs(Path.of(arguments[0]));
+                    generator.applyReleasedLogs(Path.of(arguments[0]), "/");
+                    generator.applyReleasedLogs(Path.of(arguments[1]), "/upgraded");
                 }
                 generator.runWorkload(runName.equals("recovered"));
                 generator.writeTranscripts(runName, output);
@@ -72,10 +79,10 @@ final class ReplayFixtureGenerator {
     }
 
     /** The transcripts of this run continue those of {@code archive}. */
-    private void applyLevel1Logs(Path archive) throws IOException {
+    private void applyReleasedLogs(Path archive, String directory) throws IOException {
         try (FileSystem files = FileSystems.newFileSystem(archive)) {
             for (RecordedShard shard : cluster.shards) {
-                for (String line : Files.readAllLines(files.getPath("shard-" + shard.index + ".txt"))) {
+                for (String line : Files.readAllLines(files.getPath(directory, "shard-" + shard.index + ".txt"))) {
                     String[] fields = line.split(" ");
                     if (fields[0].equals("entry")) {
                         cluster.timeMillis = Math.max(cluster.timeMillis, Long.parseLong(fields[3]));
@@ -90,21 +97,21 @@ final class ReplayFixtureGenerator {
                 cluster.cutNumber = Math.max(cluster.cutNumber, shard.channels.getCutNumber());
             }
         }
-        // Keys contain requestCount, and must differ from those of level 1.
-        cluster.requestCount = 100_000;
-        // Release 0.2.0 can write a checkpoint before the activation.
+        // Keys contain requestCount, and must differ from those of the earlier levels.
+        cluster.requestCount = 200_000;
+        // Release 0.3.0 can write a checkpoint before the activation.
         cluster.shards.forEach(RecordedShard::writeSnapshot);
     }
 
     private void runWorkload(boolean withRecoveries) {
         for (RecordedShard shard : cluster.shards) {
             shard.startTerm(shard.term + 1);
-            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_2);
+            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_3);
             shard.commitEntry(false);
             shard.writeSnapshot();
         }
         cluster.submitWrite(Principal.OPERATOR, new AdoptRetention(48));
-        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_2));
+        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_3));
         for (String name : PARTICIPANTS) {
             commands.putParticipant(name, name.equals("gamma") || name.equals("delta"));
             cluster.submitWrite(Principal.OPERATOR, new CreateToken(name, commands.createTokenHash()));
@@ -117,6 +124,11 @@ final class ReplayFixtureGenerator {
             commands.createAccount(account);
         }
         cluster.shards.forEach(shard -> shard.commitEntry(true));
+        for (long account = 1; account <= ACCOUNT_COUNT; account++) {
+            if (cluster.shards.get(SHARDING.getShard(account)).executeRead(new GetAccount(account, true)) instanceof Response.Account stored) {
+                cluster.accounts.put(account, stored);
+            }
+        }
         for (int step = 1; step <= STEP_COUNT; step++) {
             // Crosses UTC days for the daily limits, and once the refund window and the life of its counters.
             cluster.timeMillis += step == STEP_COUNT * 3 / 4 ? 93 * DAY_MILLIS : step % 500 == 0 ? DAY_MILLIS : random.nextInt(40);
@@ -135,6 +147,7 @@ final class ReplayFixtureGenerator {
             }
             if (!withRecoveries && step == STEP_COUNT * 7 / 8) {
                 runBurstOfHolds();
+                failGroupOnFullShard();
             }
             shard.reconcileChannels();
             shard.commitEntry(false);
@@ -144,7 +157,7 @@ final class ReplayFixtureGenerator {
 
     /** Leaves enough free rows and texts for the saga tables to shrink, which changes the order in which slots are reused. */
     private void runBurstOfHolds() {
-        long payer = 999;
+        long payer = 998;
         RecordedShard shard = cluster.shards.get(SHARDING.getShard(payer));
         cluster.submitWrite(Principal.OPERATOR, new SetCapacity(shard.index, ShardCapacity.UNLIMITED));
         cluster.submitWrite(Principal.OPERATOR, new CreateAccount(payer, "EUR", null, 1_000_000, Limits.NONE));
@@ -161,6 +174,21 @@ final class ReplayFixtureGenerator {
         if (shard.machine.estimateInFlightBytes() < peakBytes / 2) {
             shard.coverage.add("shrunk tables");
         }
+    }
+
+    private void failGroupOnFullShard() {
+        long firstPayer = 998;
+        long secondPayer = LongStream.iterate(900, id -> id + 1).filter(id -> SHARDING.getShard(id) != SHARDING.getShard(firstPayer)).findFirst().orElseThrow();
+        int fullShard = SHARDING.getShard(secondPayer);
+        cluster.submitWrite(Principal.OPERATOR, new CreateAccount(secondPayer, "EUR", null, 100, Limits.NONE));
+        cluster.submitWrite(Principal.OPERATOR, new SetCapacity(fullShard, new ShardCapacity(1L << 40, 0, 1L << 40, 0)));
+        cluster.shards.forEach(shard -> shard.commitEntry(true));
+        List<GroupLeg> legs = List.of(new GroupLeg(0, firstPayer, secondPayer, 1, "EUR", 0), new GroupLeg(1, secondPayer, firstPayer, 1, "EUR", 0));
+        cluster.submitWrite(Principal.OPERATOR, new CreateTransferGroup("full-shard", legs, 10_000, null, Metadata.EMPTY));
+        for (int round = 0; round < 3; round++) {
+            cluster.shards.forEach(shard -> shard.commitEntry(true));
+        }
+        cluster.submitWrite(Principal.OPERATOR, new SetCapacity(fullShard, ShardCapacity.UNLIMITED));
     }
 
     private void writeTranscripts(String runName, ZipOutputStream output) throws IOException {

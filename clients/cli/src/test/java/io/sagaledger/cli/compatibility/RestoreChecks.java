@@ -23,6 +23,11 @@ abstract class RestoreChecks extends StoredStateChecks {
         stoppedCluster.startNodes();
     }
 
+    @Override
+    boolean keepsOperatorTokens() {
+        return false;
+    }
+
     @Test
     void refusesEventCursorThatCoversWritesAfterBackup() throws Exception {
         Expectations.EventCursor later =

@@ -84,6 +84,9 @@ abstract class StoredStateChecks {
     /** Returns when every node of {@code stoppedCluster} outside {@link #absentSites} is ready. */
     abstract void startNodes(LocalCluster stoppedCluster) throws Exception;
 
+    /** Returns whether the stored tokens of named operators are still valid. */
+    abstract boolean keepsOperatorTokens();
+
     @BeforeAll
     @Timeout(400)
     void startCluster(@TempDir Path directory) throws Exception {
@@ -164,6 +167,10 @@ abstract class StoredStateChecks {
         for (ApiClient site : sites) {
             mapConcurrently(expectations.exchanges(), expected -> {
                 ApiResponse response = site.sendUntilDefinite(expected.request());
+                if (expected.request().caller().equals("viewer") && !keepsOperatorTokens()) {
+                    assertThat(response.status()).as("%s", expected.request()).isEqualTo(401);
+                    return response;
+                }
                 if (level == 1
                         && expected.request().path().endsWith("/reject")
                         && !expected.request().caller().equals(OPERATOR)

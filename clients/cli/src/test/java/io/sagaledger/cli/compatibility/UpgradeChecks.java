@@ -74,6 +74,11 @@ abstract class UpgradeChecks extends StoredStateChecks {
         start.get();
     }
 
+    @Override
+    boolean keepsOperatorTokens() {
+        return true;
+    }
+
     @Test
     void keepsDrainedNodeOfStoredClusterMap() {
         assertThat(storedMap.get("nodes").findValuesAsText("drained"))

@@ -7,14 +7,18 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.Operations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Reads the golden bytes of 0.2.0 that its logs can contain, which excludes reads and its sample messages for local steps.
+ * Reads all golden bytes of 0.3.0, and those of 0.2.0 that its logs can contain, which excludes reads and its sample messages for local steps.
  * {@code bin/update-golden-bytes} does not rewrite them.
  */
 class ReleasedBytesTest {
@@ -28,6 +32,28 @@ class ReleasedBytesTest {
     @CsvFileSource(resources = "/golden/level2/channel-messages.txt", delimiter = ' ')
     void preservesChannelMessage(String name, String hex) {
         assertPreserved(name, hex, MessageCodec::readMessage, MessageCodec::writeMessage);
+    }
+
+    /** Nodes of 0.3.0 run in one cluster with this release, so every encoding stays. {@link GoldenBytesTest} ties the current files to the code. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "audit-log-records",
+                "channel-messages",
+                "consensus-messages",
+                "enum-codes",
+                "group-records",
+                "history-records",
+                "history-rows",
+                "operations",
+                "responses",
+                "wal-records"
+            })
+    void preservesEveryEncodingOfLevel3(String name) throws IOException {
+        Path directory = Path.of("src/test/resources/golden");
+
+        assertThat(Files.readAllLines(directory.resolve(name + ".txt")))
+                .containsAll(Files.readAllLines(directory.resolve("level3").resolve(name + ".txt")));
     }
 
     /** The decoded value must have the same encoding again, or one with a new type code. */

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Applies the logs that the releases committed. Replicas upgrade at different log positions, so an entry of a released level must give the
@@ -21,7 +22,9 @@ class ReplayTest {
         return Stream.of(
                         List.of("level1-replay.zip:/"),
                         List.of("level1-replay.zip:/", "level2-replay.zip:/upgraded"),
-                        List.of("level2-replay.zip:/recovered"))
+                        List.of("level2-replay.zip:/recovered"),
+                        List.of("level1-replay.zip:/", "level2-replay.zip:/upgraded", "level3-replay.zip:/upgraded"),
+                        List.of("level3-replay.zip:/recovered"))
                 .flatMap(parts -> IntStream.range(0, GROUP_COUNT).mapToObj(shard -> Arguments.of(parts, shard)));
     }
 
@@ -55,6 +58,25 @@ class ReplayTest {
                                 stored.nextOffset(),
                                 new ReplayedShard(transcript, stored).takeSnapshot()))
                         .toList());
+    }
+
+    /** Before the finalization, a node of the previous release loads the checkpoints that this one writes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void writesSnapshotsOfLevel3WithReleasedBytes(int shard) throws IOException {
+        Transcript transcript = Transcript.readFrom(List.of("level3-replay.zip:/recovered"), shard);
+        ReplayedShard replayed = new ReplayedShard(transcript);
+        int appliedCount = 0;
+
+        assertThat(transcript.snapshots()).hasSizeGreaterThan(5);
+        for (Transcript.Snapshot stored : transcript.snapshots()) {
+            while (appliedCount < stored.lastEntry().index()) {
+                replayed.applyEntry(transcript.entries().get(appliedCount++));
+            }
+            assertThat(replayed.takeSnapshot())
+                    .as("snapshot at index=%d", appliedCount)
+                    .containsExactlyElementsOf(stored.chunks());
+        }
     }
 
     private static void checkSnapshots(Transcript transcript, List<Transcript.Snapshot> snapshots) {

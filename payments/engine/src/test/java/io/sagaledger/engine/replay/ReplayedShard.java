@@ -92,7 +92,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     /** Returns equal values for all encodings of one message. */
     static Object decodeMessage(byte[] payload) {
         Object message = payload.length == 0 ? "epoch marker" : MessageCodec.readMessage(new ByteReader(payload));
-        // Every field but the definition and the leg, which the released levels did not send.
+        // Every field but the definition and the leg, which levels 1 and 2 did not send.
         return switch (message) {
             case StepRequest request ->
                 List.of(
@@ -128,7 +128,15 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
                 entry.timeMillis(),
                 entry.leaderSite(),
                 Transcript.parseBytes(entry.payloadHex())));
+        if (isWrittenLevel()) {
+            outputs.records().add("hash " + state.computeHash());
+        }
         return outputs;
+    }
+
+    /** Returns whether this release writes the shard's level, so that nodes of two releases exchange its bytes and compare its hashes. */
+    private boolean isWrittenLevel() {
+        return state.getMachine().getFeatureLevel() >= FeatureLevel.OLDEST_WRITTEN;
     }
 
     List<byte[]> takeSnapshot() {
@@ -180,14 +188,23 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
 
     @Override
     public long appendRow(int rowType, long[] row, int rowWidth) {
-        return appendIndexedRow(0, rowType, row, rowWidth, new byte[0]);
+        return storeRow(Transcript.EMPTY_FIELD, rowType, Arrays.copyOf(row, rowWidth), new byte[0]);
     }
 
     @Override
     public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        return storeRow(HEX.toHexDigits(keyHash), rowType, Arrays.copyOf(row, rowWidth), content);
+    }
+
+    private long storeRow(String keyHash, int rowType, long[] row, byte[] content) {
         outputs.records()
-                .add("row " + nextOffset + " " + keyHash + " " + rowType + " "
-                        + Arrays.toString(Arrays.copyOf(row, rowWidth)) + " " + HEX.formatHex(content));
+                .add("row %d %s %d %s %s"
+                        .formatted(
+                                nextOffset,
+                                keyHash,
+                                rowType,
+                                Arrays.toString(row).replace(" ", ""),
+                                content.length == 0 ? Transcript.EMPTY_FIELD : HEX.formatHex(content)));
         return nextOffset++;
     }
 
@@ -213,6 +230,15 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     }
 
     private void recordMessage(int destination, byte[] content) {
+        if (isWrittenLevel()) {
+            outputs.records()
+                    .add("sent %d %d %s"
+                            .formatted(
+                                    destination,
+                                    state.getChannels().getOutboxes().getLastSequence(destination),
+                                    HEX.formatHex(content)));
+            return;
+        }
         ByteReader reader = new ByteReader(content);
         ChannelState.Header header = ChannelState.Header.readFrom(reader);
         outputs.messages()

@@ -15,7 +15,7 @@ record Transcript(int shard, int shardCount, long keyHashSeed, List<Entry> entri
 
     record Entry(long index, long term, long timeMillis, int leaderSite, String payloadHex, Outputs outputs) {}
 
-    /** {@code records} has one transcript line for each history record. */
+    /** {@code records} has the transcript lines that must be equal: history records, and from level 3 also messages and the state hash. */
     record Outputs(List<String> records, List<SentMessage> messages) {
         Outputs() {
             this(new ArrayList<>(), new ArrayList<>());
@@ -58,7 +58,8 @@ record Transcript(int shard, int shardCount, long keyHashSeed, List<Entry> entri
                         Integer.parseInt(fields.get(4)),
                         fields.get(5),
                         new Outputs()));
-            case "record" -> entries.getLast().outputs().records().add(line);
+            case "record", "row", "sent", "hash" ->
+                entries.getLast().outputs().records().add(line);
             case "message" -> entries.getLast().outputs().messages().add(parseMessage(fields));
             case "snapshot" ->
                 snapshots.add(new Snapshot(
