@@ -70,7 +70,7 @@ class FeatureLevelTest {
 
     @Test
     void stopsAtUnsupportedLevelInLogBeforeDecodingItsCommands() {
-        ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
+        ShardHost host = startReplica(new FeatureLevelConfig(1, 3, 3));
 
         assertThatThrownBy(() -> applyEntry(host, "100104" + "7f00"))
                 .isInstanceOf(UnsupportedFeatureLevelException.class)
@@ -86,9 +86,9 @@ class FeatureLevelTest {
 
     @Test
     void stopsAtUnsupportedLevelInCheckpoint() {
-        assertThatThrownBy(() -> restoreChunks("000004"))
+        assertThatThrownBy(() -> restoreChunks("00007f"))
                 .isInstanceOf(UnsupportedFeatureLevelException.class)
-                .hasMessageContaining("checkpoint of shard=0 has featureLevel=4");
+                .hasMessageContaining("checkpoint of shard=0 has featureLevel=127");
     }
 
     @Test
@@ -171,7 +171,7 @@ class FeatureLevelTest {
 
     @Test
     void refusesForwardedWriteWithUnknownOperationCodeWithoutLoggingIt() {
-        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 3));
 
         receiveMessage(
                 host,

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.ConfigLoader;
 import io.sagaledger.server.config.InitOptions;
@@ -52,6 +53,10 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     InProcessCluster(Path directory, int nodesPerSite) throws Exception {
+        this(directory, nodesPerSite, FeatureLevel.LATEST);
+    }
+
+    InProcessCluster(Path directory, int nodesPerSite, int initialLevel) throws Exception {
         nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
         this.directory = directory;
         ClusterInitializer.initializeCluster(
@@ -63,7 +68,9 @@ final class InProcessCluster implements AutoCloseable {
                         findBasePort(2 * nodeCount),
                         List.of("127.0.0.1"),
                         true,
-                        null));
+                        null),
+                null,
+                initialLevel);
         clusterFile =
                 JSON.readTree(directory.resolve(ClusterInitializer.CLUSTER_FILE).toFile());
         File authority =

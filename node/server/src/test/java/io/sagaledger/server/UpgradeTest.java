@@ -15,17 +15,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades a cluster node by node to a release that differs from this one only in supporting the next feature level. */
+/** Upgrades a cluster between releases that differ from this one only in their highest feature level. */
 @Timeout(180)
 class UpgradeTest {
     private static final int OLD_LEVEL = FeatureLevel.LATEST;
     private static final int NEW_LEVEL = OLD_LEVEL + 1;
     private static final Release NEXT_RELEASE = new Release("9.9.9", FeatureLevel.LEVEL_1, NEW_LEVEL);
+    private static final int PREVIOUS_LEVEL = FeatureLevel.LATEST - 1;
+    private static final Release PREVIOUS_RELEASE = new Release("0.0.1", FeatureLevel.LEVEL_1, PREVIOUS_LEVEL);
     private static final String FINALIZE_PATH = "/v1/cluster/finalize-upgrade";
     private static final int LAST_NODE = 4;
 
@@ -34,11 +35,6 @@ class UpgradeTest {
 
     private InProcessCluster cluster;
 
-    @BeforeEach
-    void createCluster() throws Exception {
-        cluster = new InProcessCluster(directory);
-    }
-
     @AfterEach
     void stopCluster() throws IOException {
         cluster.close();
@@ -46,42 +42,48 @@ class UpgradeTest {
 
     @Test
     void raisesLevelOnlyByFinalizationWithEveryNodeUpgraded() throws Exception {
-        cluster.startAllNodes();
-        for (int node = 0; node < LAST_NODE; node++) {
-            restartNode(node, NEXT_RELEASE);
+        cluster = new InProcessCluster(directory, 1, PREVIOUS_LEVEL);
+        for (int node = 0; node <= LAST_NODE; node++) {
+            cluster.startNode(node, PREVIOUS_RELEASE);
         }
-        String oldVersion = Release.CURRENT.version();
-        waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", oldVersion);
-        assertRefusal("s5n1 runs version=%s, whose highest level is %d".formatted(oldVersion, OLD_LEVEL));
+        for (int node = 0; node <= LAST_NODE; node++) {
+            cluster.waitUntilReady(node);
+        }
+        for (int node = 0; node < LAST_NODE; node++) {
+            restartNode(node, Release.CURRENT);
+        }
+        String version = Release.CURRENT.version();
+        waitForVersions(version, version, version, version, "0.0.1");
+        assertRefusal("s5n1 runs version=0.0.1, whose highest level is " + PREVIOUS_LEVEL);
 
         cluster.crashNode(LAST_NODE);
-        waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", "null");
+        waitForVersions(version, version, version, version, "null");
         assertRefusal("s5n1 is unreachable");
 
-        cluster.startNode(LAST_NODE, NEXT_RELEASE);
+        cluster.startNode(LAST_NODE);
         cluster.waitUntilReady(LAST_NODE);
+        restartNode(1, PREVIOUS_RELEASE);
         restartNode(1, Release.CURRENT);
-        restartNode(1, NEXT_RELEASE);
-        waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", "9.9.9");
-        assertThat(getStatus(0).get("feature_level").asInt()).isEqualTo(OLD_LEVEL);
+        waitForVersions(version, version, version, version, version);
+        assertThat(getStatus(0).get("feature_level").asInt()).isEqualTo(PREVIOUS_LEVEL);
 
-        finalizeUpgrade();
-
+        finalizeUpgrade(FeatureLevel.LATEST);
         cluster.crashNode(LAST_NODE);
-        waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", "null");
+        waitForVersions(version, version, version, version, "null");
         assertThat(cluster.callApi(0, "POST", FINALIZE_PATH, "")
                         .get("feature_level")
                         .asInt())
-                .isEqualTo(NEW_LEVEL);
+                .isEqualTo(FeatureLevel.LATEST);
     }
 
     @Test
     void refusesToStartProcessThatLacksTheActiveLevel() throws Exception {
+        cluster = new InProcessCluster(directory);
         for (int node = 0; node <= LAST_NODE; node++) {
             cluster.startNode(node, NEXT_RELEASE);
         }
         waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", "9.9.9");
-        finalizeUpgrade();
+        finalizeUpgrade(NEW_LEVEL);
         for (int node = 0; node <= LAST_NODE; node++) {
             Path levelFile = cluster.getConfig(node).dataDirectory().resolve("feature-level");
             cluster.waitUntil(() -> Files.exists(levelFile));
@@ -102,7 +104,8 @@ class UpgradeTest {
     }
 
     @Test
-    void refusesEditedInitialLevel() throws IOException {
+    void refusesEditedInitialLevel() throws Exception {
+        cluster = new InProcessCluster(directory);
         cluster.replaceConfigLine("initial_feature_level: " + NEW_LEVEL);
 
         assertThatThrownBy(() -> cluster.startNode(0))
@@ -111,13 +114,13 @@ class UpgradeTest {
                 .hasMessageContaining("was written with initial_feature_level=%d", OLD_LEVEL);
     }
 
-    private void finalizeUpgrade() throws Exception {
+    private void finalizeUpgrade(int expectedLevel) throws Exception {
         cluster.waitUntil(() -> cluster.callApi(0, "POST", FINALIZE_PATH, "")
                 .get("pending_shards")
                 .isEmpty());
         for (int node = 0; node <= LAST_NODE; node++) {
             int observer = node;
-            cluster.waitUntil(() -> getStatus(observer).get("feature_level").asInt() == NEW_LEVEL);
+            cluster.waitUntil(() -> getStatus(observer).get("feature_level").asInt() == expectedLevel);
         }
     }
 
@@ -153,7 +156,7 @@ class UpgradeTest {
         HttpResponse<String> response = cluster.sendRequest(0, "POST", FINALIZE_PATH, "");
 
         assertThat(response.statusCode()).isEqualTo(409);
-        assertThat(response.body()).contains("the level stays %d: %s\"".formatted(OLD_LEVEL, expectedObstacle));
+        assertThat(response.body()).contains("the level stays %d: %s\"".formatted(PREVIOUS_LEVEL, expectedObstacle));
     }
 
     private void restartNode(int node, Release release) throws Exception {

@@ -3,6 +3,7 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -52,15 +53,19 @@ public final class Simulation {
         this.seed = seed;
         random = new SplittableRandom(seed);
         config = ClusterConfig.createRandom(random.split());
-        cluster = new SimulatedCluster(config, random.split(), traceOutput);
+        SplittableRandom upgradeRandom = new SplittableRandom(~seed);
+        upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
+        cluster = new SimulatedCluster(
+                config,
+                upgrades ? RollingUpgrade.OLD_RELEASE : FeatureLevelConfig.DEFAULT,
+                random.split(),
+                traceOutput);
         scheduler = cluster.getScheduler();
         trace = cluster.getTrace();
         client = new RecordingClient(cluster);
         workload = new RandomWorkload(cluster, client, random.split());
         probe = new LivenessProbe(cluster.getTopology().sharding(), client);
         historyChecker = new HistoryChecker(cluster, client);
-        SplittableRandom upgradeRandom = new SplittableRandom(~seed);
-        upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
         archiveRandom = new SplittableRandom(Long.reverse(seed));
         upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
     }

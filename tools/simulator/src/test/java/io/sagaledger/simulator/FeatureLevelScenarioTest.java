@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.fault.RollingUpgrade;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelScenarioTest {
-    private static final int NEXT_LEVEL = FeatureLevel.LATEST + 1;
+    private static final int NEXT_LEVEL = FeatureLevel.LATEST;
     private static final FeatureLevelConfig NEXT_LEVEL_CLUSTER = new FeatureLevelConfig(1, NEXT_LEVEL, NEXT_LEVEL);
 
     @Test
@@ -26,7 +28,7 @@ class FeatureLevelScenarioTest {
 
     @Test
     void rebuildsReplicaAtActivatedLevel() {
-        try (Scenario scenario = new Scenario(2)) {
+        try (Scenario scenario = new Scenario(2, ClusterConfig.DEFAULT, RollingUpgrade.OLD_RELEASE)) {
             long payer = scenario.createAccount(0);
             long payee = scenario.createAccount(1);
             activateNextLevelAndWriteCheckpoints(scenario);
@@ -42,17 +44,17 @@ class FeatureLevelScenarioTest {
 
     @Test
     void stopsDowngradedNodeAndLeavesItsDataIntact() {
-        try (Scenario scenario = new Scenario(3)) {
+        try (Scenario scenario = new Scenario(3, ClusterConfig.DEFAULT, RollingUpgrade.OLD_RELEASE)) {
             activateNextLevelAndWriteCheckpoints(scenario);
             SimulatedNode node = scenario.getNode("s2n1");
 
-            restartNode(node, FeatureLevelConfig.DEFAULT);
+            restartNode(node, RollingUpgrade.OLD_RELEASE);
 
             assertThatThrownBy(() -> scenario.runFor(SECOND))
                     .hasStackTraceContaining("checkpoint of shard=")
                     .hasStackTraceContaining(
                             "has featureLevel=%d, but this node supports levels 1 to %d",
-                            NEXT_LEVEL, FeatureLevel.LATEST);
+                            NEXT_LEVEL, RollingUpgrade.OLD_RELEASE.maxSupportedLevel());
             // The simulator fails a start that finds an undamaged disk anything but intact.
             restartNode(node, NEXT_LEVEL_CLUSTER);
         }

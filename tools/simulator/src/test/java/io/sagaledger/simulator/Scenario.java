@@ -11,6 +11,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -45,7 +46,11 @@ final class Scenario implements AutoCloseable {
     }
 
     Scenario(long seed, ClusterConfig config) {
-        cluster = new SimulatedCluster(config, new SplittableRandom(seed), null);
+        this(seed, config, FeatureLevelConfig.DEFAULT);
+    }
+
+    Scenario(long seed, ClusterConfig config, FeatureLevelConfig featureLevels) {
+        cluster = new SimulatedCluster(config, featureLevels, new SplittableRandom(seed), null);
         client = new RecordingClient(cluster);
         cluster.awaitServing();
     }

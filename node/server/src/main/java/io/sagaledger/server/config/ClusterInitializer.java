@@ -57,7 +57,8 @@ public final class ClusterInitializer {
     private final ClusterIdentity cluster;
     private final String operatorToken = Tokens.generateSecret();
 
-    private ClusterInitializer(Path directory, InitOptions options, @Nullable InitialData initialData) {
+    private ClusterInitializer(
+            Path directory, InitOptions options, @Nullable InitialData initialData, int initialLevel) {
         this.initialData = initialData;
         this.directory = directory.toAbsolutePath().normalize();
         this.options = options;
@@ -69,7 +70,7 @@ public final class ClusterInitializer {
                 options.shardCount(),
                 options.nodesPerSite(),
                 options.workerCount(),
-                FeatureLevel.LATEST);
+                initialLevel);
     }
 
     /** Creates a cluster in {@code directory}. Throws before writing anything if the directory already holds one. */
@@ -81,14 +82,21 @@ public final class ClusterInitializer {
     /** A node's configuration is written after its {@code initialData}, so an interrupted run leaves no partial node that can start. */
     public static void initializeCluster(Path directory, InitOptions options, @Nullable InitialData initialData)
             throws IOException, GeneralSecurityException {
-        ClusterInitializer initializer = new ClusterInitializer(directory, options, initialData);
+        initializeCluster(directory, options, initialData, FeatureLevel.LATEST);
+    }
+
+    /** Creates a cluster as the release whose highest level is {@code initialLevel} does. */
+    public static void initializeCluster(
+            Path directory, InitOptions options, @Nullable InitialData initialData, int initialLevel)
+            throws IOException, GeneralSecurityException {
+        ClusterInitializer initializer = new ClusterInitializer(directory, options, initialData, initialLevel);
         initializer.checkUnused();
         initializer.writeFiles();
     }
 
     /** Throws if {@code directory} already holds a cluster. */
     public static void checkUnused(Path directory, InitOptions options) {
-        new ClusterInitializer(directory, options, null).checkUnused();
+        new ClusterInitializer(directory, options, null, FeatureLevel.LATEST).checkUnused();
     }
 
     private void checkUnused() {

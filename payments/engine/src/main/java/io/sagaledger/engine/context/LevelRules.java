@@ -9,13 +9,16 @@ import io.sagaledger.replica.machine.FeatureLevel;
 public enum LevelRules {
     LEVEL_1,
     LEVEL_2,
-    LEVEL_3;
+    LEVEL_3,
+    LEVEL_4;
 
+    /** Only tests of a future release have a level above {@link FeatureLevel#LATEST}. */
     static LevelRules forLevel(int featureLevel) {
         return switch (featureLevel) {
             case FeatureLevel.LEVEL_1 -> LEVEL_1;
             case FeatureLevel.LEVEL_2 -> LEVEL_2;
-            default -> LEVEL_3;
+            case FeatureLevel.LEVEL_3 -> LEVEL_3;
+            default -> LEVEL_4;
         };
     }
 

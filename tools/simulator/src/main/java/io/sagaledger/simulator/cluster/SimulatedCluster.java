@@ -5,6 +5,7 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.archive.MemoryObjectStore;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.simulator.network.Link;
 import io.sagaledger.simulator.network.SimulatedNetwork;
@@ -36,6 +37,15 @@ public final class SimulatedCluster {
 
     /** Formats and starts the nodes. {@code traceOutput} receives one line per event, unless it is null. */
     public SimulatedCluster(ClusterConfig config, SplittableRandom random, @Nullable Consumer<String> traceOutput) {
+        this(config, FeatureLevelConfig.DEFAULT, random, traceOutput);
+    }
+
+    /** Starts every node with a release that has {@code featureLevels}. */
+    public SimulatedCluster(
+            ClusterConfig config,
+            FeatureLevelConfig featureLevels,
+            SplittableRandom random,
+            @Nullable Consumer<String> traceOutput) {
         Scheduler scheduler = new Scheduler();
         Trace trace = new Trace(scheduler, traceOutput);
         Topology topology = Topology.createUniform(config.shardCount(), config.nodesPerSite(), config.workerCount());
@@ -60,6 +70,7 @@ public final class SimulatedCluster {
         for (int id = 0; id < config.getNodeCount(); id++) {
             nodes.add(new SimulatedNode(context, id, random.split()));
         }
+        nodes.forEach(node -> node.setFeatureLevels(featureLevels));
         nodes.forEach(SimulatedNode::startProcess);
     }
 
