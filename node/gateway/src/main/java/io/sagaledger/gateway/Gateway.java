@@ -115,6 +115,11 @@ public final class Gateway implements AutoCloseable {
         return (InetSocketAddress) serverChannel.localAddress();
     }
 
+    /** Returns whether {@link #close} would truncate or lose a response. */
+    public boolean hasUnsentResponses() {
+        return connections.stream().anyMatch(ConnectionInitializer::hasUnsentResponses);
+    }
+
     /** Closes the listening socket and all connections. Must not be called from an event loop. */
     @Override
     public void close() {

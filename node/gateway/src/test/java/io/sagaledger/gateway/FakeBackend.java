@@ -318,6 +318,12 @@ class FakeBackend implements Backend {
                                 () -> HttpReply.ofContent("text/" + parameters.get("type"), body))),
                 new ExtraRoute(
                         "GET",
+                        "/large",
+                        Access.OPERATOR,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                HttpReply.ofContent("text/plain", new byte[1 << 20]))),
+                new ExtraRoute(
+                        "GET",
                         "/public",
                         Access.PUBLIC,
                         (_, body) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body))),

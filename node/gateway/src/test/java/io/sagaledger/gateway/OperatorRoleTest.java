@@ -8,6 +8,10 @@ import io.sagaledger.model.OperatorRole;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.operation.settings.GetSettings;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +82,21 @@ class OperatorRoleTest extends GatewayTestBase {
         assertThat(sendRequest("admin", "POST /v1/accounts/1/deposits", "{'amount':5}")
                         .status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void refusesARequestWhoseBodyArrivesAfterTheRevocation() throws Exception {
+        try (Socket socket = sendRaw(
+                "POST /echo/plain HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer admin\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")) {
+            var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            assertThat(response.readLine()).contains("100");
+            assertThat(response.readLine()).isEmpty();
+            backend.localSettings = FakeBackend.createSettings(3, Map.of());
+
+            socket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
+
+            assertThat(response.readLine()).contains("401");
+        }
     }
 
     private static boolean isWrite(Operation operation) {

@@ -34,6 +34,7 @@ public final class Node implements AutoCloseable {
     private final NodeMonitoring monitoring;
     private final NodeApi api;
     private final ContinuousBackup backup;
+    private volatile BooleanSupplier hasUnsentResponses = () -> false;
 
     private Node(NodeContext context) {
         this.context = context;
@@ -74,8 +75,10 @@ public final class Node implements AutoCloseable {
         LOG.info("Stopping: handing over leadership and finishing open requests");
         context.requests.refuseNewRequests();
         context.threads.consensus.postTask(ConsensusNode::prepareShutdown);
-        waitWhile(this::ownsAnyShard, HANDOVER_TIMEOUT);
-        waitWhile(context.requests::hasOpenRequests, OPEN_REQUEST_TIMEOUT);
+        waitWhile(() -> hasQuorum() && ownsAnyShard(), HANDOVER_TIMEOUT);
+        waitWhile(
+                () -> (hasQuorum() && context.requests.hasOpenRequests()) || hasUnsentResponses.getAsBoolean(),
+                OPEN_REQUEST_TIMEOUT);
         Thread.sleep(LINGER_DURATION);
         close();
         LOG.info("Stopped");
@@ -109,7 +112,7 @@ public final class Node implements AutoCloseable {
         context.threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
         startRetentionAdoption();
         startBackup();
-        api.startGateway();
+        hasUnsentResponses = api.startGateway()::hasUnsentResponses;
     }
 
     private void pollFeatureLevel() {
@@ -140,11 +143,13 @@ public final class Node implements AutoCloseable {
                 .anyMatch(status -> status.ownerSite() == NodeIds.getSite(context.node));
     }
 
-    private void waitWhile(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+    private boolean hasQuorum() {
+        return monitoring.health.getClusterView().hasQuorum();
+    }
+
+    private static void waitWhile(BooleanSupplier condition, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (condition.getAsBoolean()
-                && monitoring.health.getClusterView().hasQuorum()
-                && System.nanoTime() < deadlineNanos) {
+        while (condition.getAsBoolean() && System.nanoTime() < deadlineNanos) {
             Thread.sleep(SHUTDOWN_POLL_INTERVAL);
         }
     }

@@ -42,8 +42,8 @@ final class NodeApi {
                 "api", config.tuning().apiThreadCount(), context.requests::getApiPollIntervalNanos);
     }
 
-    /** Starts the gateway, whose channels close with {@code apiLoops}. */
-    void startGateway() throws IOException {
+    /** Starts and returns the gateway, whose channels close with {@code apiLoops}. */
+    Gateway startGateway() throws IOException {
         apiLoops.forEach(loop -> context.watchdog.addEventLoop("api", loop));
         TlsReloader tls = context.tls;
         NodeAddress self = config.self();
@@ -77,6 +77,7 @@ final class NodeApi {
                 self.apiPort(),
                 self.peerPort(),
                 tls == null ? "off" : SslContext.defaultServerProvider());
+        return gateway;
     }
 
     void stopGateway() {

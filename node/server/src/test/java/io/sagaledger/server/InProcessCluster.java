@@ -18,6 +18,7 @@ import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -140,13 +141,22 @@ final class InProcessCluster implements AutoCloseable {
 
     private HttpResponse<String> sendWithToken(String token, int node, String method, String path, String body)
             throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl(node) + path))
+        return client.send(createRequest(token, node, method, path, body), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** Posts {@code body}, and returns when the head of the response has arrived. */
+    HttpResponse<InputStream> openResponse(int node, String path, String body) throws Exception {
+        return client.send(
+                createRequest(getOperatorToken(), node, "POST", path, body), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    private HttpRequest createRequest(String token, int node, String method, String path, String body) {
+        return HttpRequest.newBuilder(URI.create(getUrl(node) + path))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", "key" + body.hashCode())
                 .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build();
-        return client.send(request, HttpResponse.BodyHandlers.ofString());
     }
 
     /** Repeats a request with the same idempotency key, as a client must, until it has a definite result. */

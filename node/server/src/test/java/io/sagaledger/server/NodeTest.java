@@ -1,6 +1,7 @@
 package io.sagaledger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,9 +10,14 @@ import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.server.config.AuthorityFiles;
 import io.sagaledger.server.config.ClusterDirectory;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -90,6 +98,26 @@ class NodeTest {
             assertThat(response.get().body()).contains("\"reason\":\"expired\"");
         } finally {
             endpoint.stop(0);
+        }
+        cluster.startNode(1);
+        cluster.waitUntilReady(1);
+    }
+
+    @Test
+    void deliversEveryResultOfASlowlyReadBatchBeforeGracefulStopEnds() throws Exception {
+        int lineCount = 300_000;
+        // The results exceed the buffers of both sockets.
+        HttpResponse<InputStream> response = cluster.openResponse(1, "/v1/batch", "{}\n".repeat(lineCount));
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                var results = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
+            var stop = executor.submit(() -> {
+                cluster.stopNode(1);
+                return null;
+            });
+            assertThatExceptionOfType(TimeoutException.class).isThrownBy(() -> stop.get(5, TimeUnit.SECONDS));
+
+            assertThat(results.lines().count()).isEqualTo(lineCount);
+            stop.get();
         }
         cluster.startNode(1);
         cluster.waitUntilReady(1);

@@ -13,23 +13,26 @@ final class BodyAggregator implements ExchangeListener {
 
     private final LoopContext context;
     private final Exchange exchange;
+    private final Credential credential;
     private final Consumer<byte[]> onBody;
     private byte[] body = EMPTY_BODY;
     private int bodyLength;
 
-    private BodyAggregator(LoopContext context, Exchange exchange, Consumer<byte[]> onBody) {
+    private BodyAggregator(LoopContext context, ApiRequest request, Consumer<byte[]> onBody) {
         this.context = context;
-        this.exchange = exchange;
+        this.exchange = request.exchange();
+        this.credential = request.credential();
         this.onBody = onBody;
     }
 
     /** Passes the complete body to {@code onBody}; an exception from it becomes the response. */
-    static void readBody(LoopContext context, Exchange exchange, Consumer<byte[]> onBody) {
+    static void readBody(LoopContext context, ApiRequest request, Consumer<byte[]> onBody) {
+        Exchange exchange = request.exchange();
         int maxBodyBytes = context.gateway().config().limits().maxBodyBytes();
         if (exchange.getHead().contentLength() > maxBodyBytes) {
             throw createSizeViolation(maxBodyBytes);
         }
-        exchange.setListener(new BodyAggregator(context, exchange, onBody));
+        exchange.setListener(new BodyAggregator(context, request, onBody));
     }
 
     private static ApiException createSizeViolation(int maxBodyBytes) {
@@ -62,6 +65,10 @@ final class BodyAggregator implements ExchangeListener {
         byte[] completeBody = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
         body = EMPTY_BODY;
         try {
+            // The client decides how long after its authentication the body ends.
+            if (credential.isRevoked(context.gateway().settings())) {
+                throw ApiException.of(Credential.INVALID_TOKEN);
+            }
             onBody.accept(completeBody);
         } catch (RuntimeException exception) {
             context.responder().sendFailure(exchange, exception);

@@ -11,6 +11,8 @@ import io.sagaledger.gateway.http.RequestHandler;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpRouter implements RequestHandler {
     /** More than any route has, so that a request whose further parameters are ignored is invalid anyway. */
     private static final int MAX_QUERY_PARAMETERS = 32;
+
+    /** No participant has this id. A share of their own keeps viewers and scrapers from locking out the admins. */
+    private static final int READ_ONLY_OPERATOR_SHARE_ID = Integer.MAX_VALUE;
 
     private final LoopContext context;
     private final Responder responder;
@@ -121,13 +126,26 @@ public final class HttpRouter implements RequestHandler {
                     && !request.exchange()
                             .getMemory()
                             .tryAssignParticipant(
-                                    request.credential().principal().participantId())) {
+                                    request.credential().principal().participantId(),
+                                    selectMemoryShare(request.credential().principal()))) {
                 throw MemoryWaiter.createRefusal();
             }
             route.endpoint().accept(request);
         } catch (RuntimeException exception) {
             responder.sendFailure(request.exchange(), exception);
         }
+    }
+
+    private int selectMemoryShare(Principal principal) {
+        return principal.isOperator()
+                        && context.gateway()
+                                        .settings()
+                                        .getNewest()
+                                        .operatorTokens()
+                                        .findRole(principal)
+                                != OperatorRole.ADMIN
+                ? READ_ONLY_OPERATOR_SHARE_ID
+                : principal.participantId();
     }
 
     private void rejectUnrouted(Exchange exchange, String[] segments) {

@@ -5,7 +5,9 @@ import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.HttpReply;
+import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ final class NodeEndpoints {
     private static final HttpReply NOT_CAUGHT_UP =
             HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
     private static final HttpReply OPENAPI_FILE = HttpReply.ofContent("application/yaml", readOpenApiFile());
+
+    /** A larger reply to a GET is refused if its excess does not fit. */
+    private static final long ESTIMATED_REPLY_BYTES = 256 << 10;
 
     private final LoopContext context;
     private final Backend backend;
@@ -79,8 +84,19 @@ final class NodeEndpoints {
 
     /** Formatting the series of thousands of participants would delay the payments on this event loop. */
     private void serveMetrics(ApiRequest request) {
-        var _ = CompletableFuture.supplyAsync(this::formatMetrics)
-                .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
+        serveWithReservation(request, () -> CompletableFuture.supplyAsync(this::formatMetrics));
+    }
+
+    /** The reservation limits how many replies one caller can have under construction. */
+    private void serveWithReservation(ApiRequest request, Supplier<CompletionStage<HttpReply>> handler) {
+        RequestMemory memory = request.exchange().getMemory();
+        if (!memory.tryStartOperation(ESTIMATED_REPLY_BYTES)) {
+            throw MemoryWaiter.createRefusal();
+        }
+        var _ = CompletableFuture.completedFuture(handler)
+                .thenCompose(Supplier::get)
+                .whenCompleteAsync(
+                        createReplySender(request).andThen((_, _) -> memory.endOperation()), this::executeOnEventLoop);
     }
 
     private BiConsumer<HttpReply, @Nullable Throwable> createReplySender(ApiRequest request) {
@@ -101,13 +117,16 @@ final class NodeEndpoints {
     private void serveExtraRoute(ExtraRoute route, ApiRequest request) {
         Map<String, String> parameters = new HashMap<>(request.pathParameters());
         request.query().forEach((name, values) -> parameters.putIfAbsent(name, values.getFirst()));
-        Consumer<byte[]> onBody =
-                body -> auditor.executeRoute(route, request.credential().principal(), parameters, body)
-                        .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
+        Principal principal = request.credential().principal();
         if (route.access() == Access.PUBLIC) {
-            onBody.accept(new byte[0]);
+            var _ = auditor.executeRoute(route, principal, parameters, new byte[0])
+                    .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
         } else {
-            BodyAggregator.readBody(context, request.exchange(), onBody);
+            BodyAggregator.readBody(
+                    context,
+                    request,
+                    body -> serveWithReservation(
+                            request, () -> auditor.executeRoute(route, principal, parameters, body)));
         }
     }
 

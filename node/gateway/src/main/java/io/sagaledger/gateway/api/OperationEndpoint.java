@@ -33,7 +33,7 @@ final class OperationEndpoint {
 
     void serveRequest(ApiRequest request) {
         Exchange exchange = request.exchange();
-        BodyAggregator.readBody(context, exchange, body -> {
+        BodyAggregator.readBody(context, request, body -> {
             ParticipantQueue queue =
                     context.gateway().queues().getQueue(request.credential().principal());
             if (queue.admitOperation(operation.spec().workClass(), body.length, ParticipantQueue.Source.SINGLE_REQUEST)
@@ -48,14 +48,12 @@ final class OperationEndpoint {
     private void executeOperation(ApiRequest request, Fields fields, int bodyLength) {
         Exchange exchange = request.exchange();
         RequestMemory memory = exchange.getMemory();
-        if (!memory.tryRetainBytes(ResultSize.estimateBytes(operation, fields, bodyLength, true))) {
+        if (!memory.tryStartOperation(ResultSize.estimateBytes(operation, fields, bodyLength, true))) {
             throw MemoryWaiter.createRefusal();
         }
-        // The operation keeps the request reachable, even if the client disconnects.
-        long operationBytes = memory.takeRetainedBytes();
         OperationExecutor.ResultListener listener = (_, result) -> {
             context.responder().sendResult(exchange, result);
-            memory.getReservation().releaseBytes(operationBytes);
+            memory.endOperation();
         };
         try {
             context.executor()
@@ -68,7 +66,7 @@ final class OperationEndpoint {
                             listener,
                             0);
         } catch (RuntimeException exception) {
-            memory.getReservation().releaseBytes(operationBytes);
+            memory.endOperation();
             throw exception;
         }
     }

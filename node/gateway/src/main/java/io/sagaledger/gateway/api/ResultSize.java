@@ -19,7 +19,7 @@ final class ResultSize {
 
     private static final long STEPS_BYTES = 640;
     /** The longest key and reference, if every character is escaped. */
-    private static final long TEXT_BYTES = 255 * (2 + 12);
+    private static final long TEXT_BYTES = 2 * 255 * 12;
 
     /** A transfer whose key, reference and metadata are not known from the request. */
     private static final long STORED_TRANSFER_BYTES = STEPS_BYTES + TEXT_BYTES + Metadata.MAX_JSON_BYTES;

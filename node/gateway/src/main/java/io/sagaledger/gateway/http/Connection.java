@@ -10,6 +10,8 @@ import io.netty.util.concurrent.Future;
 import io.sagaledger.memory.MemoryBudget;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final ConnectionMemory memory;
     private final InputThrottle throttle;
     private final ArrivalTracker arrivals;
-    private long unsentBytes;
+    private final AtomicLong unsentBytes = new AtomicLong();
+    /** The unfinished responses to complete requests other than GET, whose streams need not end. */
+    private final AtomicInteger dueResponseCount = new AtomicInteger();
+
     private int waitingExchangeCount;
     private int idleCheckCount;
 
@@ -74,15 +79,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         waitingExchangeCount += count;
     }
 
+    void addDueResponses(int count) {
+        dueResponseCount.addAndGet(count);
+    }
+
+    /** Any thread may call it. */
+    boolean hasUnsentResponses() {
+        return dueResponseCount.get() > 0 || unsentBytes.get() > 0;
+    }
+
     /** Returns the promise for a write of {@code byteCount} bytes, and schedules a flush. */
     ChannelPromise trackWrite(int byteCount) {
-        if (unsentBytes == 0) {
+        if (unsentBytes.getAndAdd(byteCount) == 0) {
             recordProgress();
         }
-        unsentBytes += byteCount;
         flush.scheduleFlush();
         return channel.newPromise().addListener(_ -> {
-            unsentBytes -= byteCount;
+            unsentBytes.addAndGet(-byteCount);
             recordProgress();
         });
     }
@@ -102,7 +115,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void closeIfIdle() {
-        if (waitingExchangeCount > 0 && unsentBytes == 0) {
+        if (waitingExchangeCount > 0 && unsentBytes.get() == 0) {
             recordProgress();
         } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {
             close();

@@ -166,4 +166,10 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
                 .setHeadersFactory(new BoundedHeadersFactory())
                 .setTrailersFactory(new BoundedHeadersFactory()));
     }
+
+    /** Returns whether closing {@code channel} would truncate or lose a response. Any thread may call it. */
+    public static boolean hasUnsentResponses(Channel channel) {
+        Connection connection = channel.pipeline().get(Connection.class);
+        return connection != null && connection.hasUnsentResponses();
+    }
 }

@@ -3,6 +3,7 @@ package io.sagaledger.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.concurrent.Future;
 import io.sagaledger.memory.MemoryBudget;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ public abstract class Exchange {
     private boolean requestEnded;
     private boolean requestEndDelivered;
     private boolean idleTimeoutSuspended;
+    private boolean responseDue;
     private boolean closed;
 
     Exchange(Connection connection, RequestHead head) {
@@ -167,7 +169,9 @@ public abstract class Exchange {
             return;
         }
         responseStarted = true;
-        if (memory.tryRetainResponse(body.capacity())) {
+        boolean hadNoEffect =
+                head.method().equals("GET") || HttpStatusClass.CLIENT_ERROR.contains(responseHead.status());
+        if (memory.tryRetainResponse(body.capacity(), hadNoEffect)) {
             writeResponse(responseHead, body, connection.trackWrite(body.readableBytes()));
             onResponseEnd();
         } else {
@@ -294,6 +298,10 @@ public abstract class Exchange {
         if (responseStarted && acceptsContent()) {
             earliestArrivalNanos = connection.getArrivals().getEarliestArrivalNanos();
         }
+        if (last && !requestEnded && !closed && !head.method().equals("GET")) {
+            responseDue = true;
+            connection.addDueResponses(1);
+        }
         requestEnded = last;
         if (last && discardTimer != null) {
             discardTimer.cancel(false);
@@ -341,6 +349,9 @@ public abstract class Exchange {
         }
         if (idleTimeoutSuspended) {
             connection.addWaitingExchanges(-1);
+        }
+        if (responseDue) {
+            connection.addDueResponses(-1);
         }
         ExchangeListener closedListener = listener;
         listener = null;

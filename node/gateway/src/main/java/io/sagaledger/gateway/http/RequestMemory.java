@@ -15,6 +15,9 @@ public final class RequestMemory {
     private final long headBytes;
     private MemoryBudget.@Nullable Reservation reservation;
     private long retainedBytes;
+    /** The bytes that the request's operation holds until it ends, which include an estimate of the response. */
+    private long operationBytes;
+
     private boolean released;
     private int participantId = ANONYMOUS;
 
@@ -23,10 +26,10 @@ public final class RequestMemory {
         this.headBytes = OVERHEAD_BYTES + head.estimateBytes();
     }
 
-    /** Moves the request from the anonymous memory to the share of {@code participantId}, if that has room. */
-    public boolean tryAssignParticipant(int participantId) {
+    /** Moves the request of {@code participantId} from the anonymous memory to the share with {@code shareId}, if that has room. */
+    public boolean tryAssignParticipant(int participantId, int shareId) {
         this.participantId = participantId;
-        MemoryBudget.Reservation assigned = released ? null : connection.createRequestReservation(participantId);
+        MemoryBudget.Reservation assigned = released ? null : connection.createRequestReservation(shareId);
         long byteCount = Math.max(retainedBytes, headBytes);
         if (assigned == null || !assigned.tryReserve(byteCount)) {
             return false;
@@ -54,6 +57,21 @@ public final class RequestMemory {
         return byteCount;
     }
 
+    /** Reserves {@code resultBytes}, and keeps them and the request's bytes until {@link #endOperation}, even if the client disconnects. */
+    public boolean tryStartOperation(long resultBytes) {
+        if (!tryRetainBytes(resultBytes)) {
+            return false;
+        }
+        operationBytes = takeRetainedBytes();
+        return true;
+    }
+
+    /** Call it after the response was passed to the exchange. */
+    public void endOperation() {
+        getReservation().releaseBytes(operationBytes);
+        operationBytes = 0;
+    }
+
     /** Retains {@code byteCount} more bytes, and the head if it is not yet counted. */
     public boolean tryRetainBytes(long byteCount) {
         long addedBytes = retainedBytes == 0 ? headBytes + byteCount : byteCount;
@@ -67,12 +85,15 @@ public final class RequestMemory {
         return true;
     }
 
-    /** A participant's response is never refused, because its operation may have had an effect. */
-    boolean tryRetainResponse(long byteCount) {
+    /** Refuses a participant's response only if it exceeds what its operation reserved, and the request {@code hadNoEffect}. */
+    boolean tryRetainResponse(long byteCount, boolean hadNoEffect) {
         if (reservation == null) {
             return tryRetainBytes(byteCount);
         }
         long addedBytes = retainedBytes == 0 ? headBytes + byteCount : byteCount;
+        if (hadNoEffect && addedBytes > operationBytes && !reservation.hasRoom(addedBytes - operationBytes)) {
+            return false;
+        }
         reservation.forceReserve(addedBytes);
         retainedBytes += addedBytes;
         return true;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A refusal that becomes a problem+json body. It has no stack trace, because overload makes it frequent. */
 public final class ApiException extends RuntimeException implements Result {
     private static final long serialVersionUID = 1;
+    private static final int MAX_FIELD_LENGTH = 64;
 
     private final int status;
     private final String code;
@@ -37,7 +38,12 @@ public final class ApiException extends RuntimeException implements Result {
 
     /** Returns a 400 whose detail is {@code field} followed by {@code violation}. */
     public static ApiException ofInvalidField(String field, String violation) {
-        return new ApiException(400, "invalid_request", field + " " + violation, field);
+        // The name of an unknown field comes from the request, and must not make the response larger than its
+        // reservation.
+        String name = field.codePointCount(0, field.length()) <= MAX_FIELD_LENGTH
+                ? field
+                : field.substring(0, field.offsetByCodePoints(0, MAX_FIELD_LENGTH)) + "...";
+        return new ApiException(400, "invalid_request", name + " " + violation, name);
     }
 
     public static ApiException ofInternalError() {

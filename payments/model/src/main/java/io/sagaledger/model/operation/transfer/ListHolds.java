@@ -77,7 +77,21 @@ public record ListHolds(
 
     /** Returns how much of a page's limit {@code hold} uses, so that the limit also bounds the page's bytes. */
     public static int getWeight(Response.Transfer hold) {
-        return 1 + hold.metadata().estimateJsonBytes() / METADATA_BYTES_PER_WEIGHT;
+        int extraBytes = hold.metadata().estimateJsonBytes()
+                + estimateEscapeBytes(hold.packedKey().text())
+                + estimateEscapeBytes(hold.reference());
+        return 1 + extraBytes / METADATA_BYTES_PER_WEIGHT;
+    }
+
+    /** Returns an upper bound of the bytes that {@code text} takes in JSON beyond one per character. */
+    private static int estimateEscapeBytes(@Nullable String text) {
+        return text == null
+                ? 0
+                : 5
+                        * (int) text.chars()
+                                .filter(character ->
+                                        character < ' ' || character > '~' || character == '"' || character == '\\')
+                                .count();
     }
 
     @Override

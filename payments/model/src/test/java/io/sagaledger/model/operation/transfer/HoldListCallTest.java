@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class HoldListCallTest {
     private static final int SHARD_COUNT = 60;
@@ -50,6 +51,16 @@ class HoldListCallTest {
         assertThat(listed)
                 .doesNotHaveDuplicates()
                 .hasSize(IntStream.of(holdCounts).sum());
+    }
+
+    @Test
+    void countsTheEscapesOfKeyAndReferenceInTheWeight() {
+        String escapedText = "\uD842\uDFB7".repeat(255);
+
+        assertThat(ListHolds.getWeight(createHold(0, 1, "k".repeat(255), TransferAttributes.NONE)))
+                .isEqualTo(1);
+        assertThat(ListHolds.getWeight(createHold(0, 1, escapedText, TransferAttributes.NONE)))
+                .isEqualTo(3);
     }
 
     @Property(tries = 200)
@@ -79,27 +90,32 @@ class HoldListCallTest {
     private static List<Response.Transfer> listHolds(
             int shard, int firstSlot, int lastSlot, TransferAttributes attributes) {
         return IntStream.rangeClosed(firstSlot, lastSlot)
-                .mapToObj(slot -> new Response.Transfer(
-                        new TransferId(shard, slot, 0),
-                        TransferKind.HOLD,
-                        PackedKey.of("key"),
-                        1,
-                        2,
-                        1,
-                        1,
-                        1,
-                        0,
-                        "EUR",
-                        TransferState.HELD,
-                        0,
-                        null,
-                        0,
-                        null,
-                        null,
-                        List.of(),
-                        attributes,
-                        false))
+                .mapToObj(slot -> createHold(shard, slot, "key", attributes))
                 .toList();
+    }
+
+    /** {@code text} is the key and the reference. */
+    private static Response.Transfer createHold(int shard, int slot, String text, TransferAttributes attributes) {
+        return new Response.Transfer(
+                new TransferId(shard, slot, 0),
+                TransferKind.HOLD,
+                PackedKey.of(text),
+                1,
+                2,
+                1,
+                1,
+                1,
+                0,
+                "EUR",
+                TransferState.HELD,
+                0,
+                null,
+                0,
+                text,
+                null,
+                List.of(),
+                attributes,
+                false);
     }
 
     /** Each shard has its holds in the slots from 1, and the replies of a round arrive in any order. */
