@@ -1,10 +1,12 @@
 package io.sagaledger.ledger;
 
+import com.carrotsearch.hppc.BitMixer;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The attributes that many accounts have in common, stored once.
@@ -19,6 +21,21 @@ record AccountProfile(
         Limits participantLimits,
         AccountStatus lockedParticipantStatus,
         long updateCountHighBits) {
+    /** Clients choose the limits, so a known hash function would let them choose collisions. */
+    private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
+
+    @Override
+    public int hashCode() {
+        long hash = BitMixer.mix64(HASH_SEED ^ currency.number);
+        hash = BitMixer.mix64(hash ^ participantId);
+        hash = BitMixer.mix64(hash ^ operatorLimits.perTransfer());
+        hash = BitMixer.mix64(hash ^ operatorLimits.daily());
+        hash = BitMixer.mix64(hash ^ participantLimits.perTransfer());
+        hash = BitMixer.mix64(hash ^ participantLimits.daily());
+        hash = BitMixer.mix64(hash ^ lockedParticipantStatus.getCode());
+        return Long.hashCode(BitMixer.mix64(hash ^ updateCountHighBits));
+    }
+
     AccountProfile withUpdateCountHighBits(long bits) {
         return new AccountProfile(
                 currency, participantId, operatorLimits, participantLimits, lockedParticipantStatus, bits);

@@ -1,6 +1,5 @@
 package io.sagaledger.engine.table;
 
-import com.carrotsearch.hppc.LongLongHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -57,7 +56,7 @@ public final class RefundCounters {
     private final DeadlineQueue expiries = new DeadlineQueue();
 
     /** The total of the refunds in flight, by counter key. Their compensation needs the counter in memory. It follows from the saga table. */
-    private final LongLongHashMap inFlightAmounts = new LongLongHashMap();
+    private final RowMap inFlightAmounts = new RowMap(2);
 
     /** Counts the changes of all counters from level 2 on. Log time would not do, because it stands still on an idle shard. */
     private long version;
@@ -148,12 +147,15 @@ public final class RefundCounters {
 
     /** Returns the part of the counter of {@code original} whose refunds have not completed. */
     public long getInFlightAmount(TransferId original) {
-        return inFlightAmounts.get(getKey(original));
+        Row total = inFlightAmounts.findRow(getKey(original));
+        return total == null ? 0 : total.get(RESERVED_AMOUNT);
     }
 
     /** Counts the amount of a refund of {@code original} that enters or leaves the saga table. */
     public void countInFlight(TransferId original, long delta) {
-        if (inFlightAmounts.addTo(getKey(original), delta) == 0) {
+        Row total = inFlightAmounts.findOrInsert(getKey(original));
+        total.add(RESERVED_AMOUNT, delta);
+        if (total.get(RESERVED_AMOUNT) == 0) {
             inFlightAmounts.remove(getKey(original));
         }
     }
@@ -165,7 +167,7 @@ public final class RefundCounters {
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
             Row counter = Objects.requireNonNull(counters.findRow(key));
 
-            if (inFlightAmounts.containsKey(key)
+            if (inFlightAmounts.findRow(key) != null
                     || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
                 postponeEviction(slot);
             } else {
