@@ -69,6 +69,8 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     /** The types of the messages and channel controls of the current entry. */
     final Set<String> events = new TreeSet<>();
     final Map<String, Integer> eventCounts = new HashMap<>();
+    /** The shard whose messages {@link #commitEntry} omits, or -1. */
+    int delayedSource = -1;
     long term;
     int leaderSite;
 
@@ -166,7 +168,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         for (RecordedShard source : cluster.shards) {
             MessageQueue outbox = source.channels.getOutboxes().loadQueue(index);
             long sequence = channels.getAppliedSequence(source.index) + 1;
-            boolean deliverable = sequence > outbox.getTrimmedSequence() && (!source.isSuspended(this) || isSuspended(source));
+            boolean deliverable = source.index != delayedSource && sequence > outbox.getTrimmedSequence() && (!source.isSuspended(this) || isSuspended(source));
             for (; deliverable && sequence <= outbox.getLastSequence() && (deliverAll || random.nextInt(16) > 0); sequence++) {
                 builder.addMessage(new ChannelMessage(source.index, sequence, outbox.get(sequence)), true);
                 if (isSuspended(source)) {

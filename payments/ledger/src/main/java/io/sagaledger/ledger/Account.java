@@ -194,6 +194,16 @@ public final class Account {
         return getCurrencyNumber() == currencyNumber ? null : Reason.CURRENCY_MISMATCH;
     }
 
+    /** Returns whether the row can store {@code amount} more as held. Money that returns before its transfer settles counts once per transfer. */
+    public boolean hasHeldCapacity(long amount) {
+        return amount <= AMOUNT_MASK - getHeld();
+    }
+
+    /** Returns whether the row can store {@code amount} more as balance. Only forced recoveries let a balance exceed the total issued. */
+    public boolean hasBalanceCapacity(long amount) {
+        return amount <= AMOUNT_MASK - getBalance();
+    }
+
     public boolean exceedsLimits(long amount, long timeMillis) {
         long dailyUsage = getDailyUsage(timeMillis);
         return !profile.operatorLimits().permitsDebit(amount, dailyUsage)

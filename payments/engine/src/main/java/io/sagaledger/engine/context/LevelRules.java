@@ -68,6 +68,14 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /**
+     * Returns whether an amount that an account's row cannot store is refused. Release 0.3.0 halts at such an entry, so no replica has
+     * another result for it. The earlier releases stored larger amounts, so a refusal would differ from what they applied.
+     */
+    public boolean refusesOverflows() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

@@ -29,6 +29,7 @@ public record CreditRepeater(MachineState state, HistoryAppender history) {
         if (payee != null
                 && payee.getParticipantId() == credit.payeeParticipantId()
                 && payee.checkCredit(CurrencyCodes.toNumber(credit.currency())) == null
+                && payee.hasBalanceCapacity(credit.amount())
                 && state.losses.isOriginalAccount(credit.payee(), credit.timeMillis())) {
             payee.creditFunds(credit.amount());
             history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.amount(), credit.id());

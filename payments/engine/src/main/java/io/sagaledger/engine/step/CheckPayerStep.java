@@ -10,7 +10,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the payer's participant, status, funds and limits, in this order. */
+/** Checks the payer's participant, status, funds, limits and held amount, in this order. */
 public final class CheckPayerStep {
     public static final StepDefinition STEP = StepDefinition.ofLocal(
             Step.Name.CHECK,
@@ -29,6 +29,11 @@ public final class CheckPayerStep {
                 && saga.getDefinition().isMetered()
                 && payer.exceedsLimits(saga.getAmount(), context.getStamp().timeMillis())) {
             return Reason.LIMIT_EXCEEDED;
+        }
+        if (refusal == null
+                && !payer.hasHeldCapacity(saga.getHeldAmount())
+                && context.machine().getRules().refusesOverflows()) {
+            return Reason.CAPACITY_EXCEEDED;
         }
         return refusal;
     }

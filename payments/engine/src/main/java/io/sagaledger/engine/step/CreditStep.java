@@ -63,6 +63,10 @@ public final class CreditStep implements RemoteAction {
                     && context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, reply.getPayeeParticipantId())) {
                 return reply.markApprovalRequired();
             }
+            if (!payee.hasBalanceCapacity(request.getAmount())
+                    && context.machine().getRules().refusesOverflows()) {
+                return request.createReply(0, Reason.CAPACITY_EXCEEDED, payee.getParticipantId(), context.getStamp());
+            }
             payee.creditFunds(request.getAmount());
             context.history()
                     .appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), request.getId(sourceShard));

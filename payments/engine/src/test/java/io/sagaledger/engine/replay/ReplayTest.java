@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,6 +78,20 @@ class ReplayTest {
                     .as("snapshot at index=%d", appliedCount)
                     .containsExactlyElementsOf(stored.chunks());
         }
+    }
+
+    /** The last entry has a ninth unsettled transfer of the largest amount, at which 0.3.0 halts, and then a transfer of 1. */
+    @Test
+    void continuesLogAtWhichReleaseHalted() throws IOException {
+        long maxAmount = (1L << 53) - 1;
+        Transcript transcript = Transcript.readFrom(List.of("level3-halted.zip:/"), 0);
+        Transcript.Entry lastEntry = transcript.entries().removeLast();
+        ReplayedShard shard = new ReplayedShard(transcript);
+        checkEntries(shard, transcript, 0);
+
+        shard.applyEntry(lastEntry);
+
+        assertThat(shard.getFirstAccountAmounts()).containsExactly(maxAmount - 1, 8 * maxAmount + 1);
     }
 
     private static void checkSnapshots(Transcript transcript, List<Transcript.Snapshot> snapshots) {

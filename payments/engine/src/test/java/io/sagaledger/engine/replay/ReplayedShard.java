@@ -11,8 +11,10 @@ import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.FeatureLevelConfig;
@@ -137,6 +139,15 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     /** Returns whether this release writes the shard's level, so that nodes of two releases exchange its bytes and compare its hashes. */
     private boolean isWrittenLevel() {
         return state.getMachine().getFeatureLevel() >= FeatureLevel.OLDEST_WRITTEN;
+    }
+
+    /** Returns the balance and the held amount of the shard's first account. */
+    List<Long> getFirstAccountAmounts() {
+        var result = (ApplyResult.Ready)
+                state.getMachine().executeRead(Principal.OPERATOR, new ListAccounts(shard, 1, 1, null, true));
+        Response.Account account =
+                ((Response.AccountPage) result.response()).accounts().getFirst();
+        return List.of(account.balance(), account.held());
     }
 
     List<byte[]> takeSnapshot() {
