@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,37 +49,59 @@ class HaproxyConfigTest {
     private final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> repeatedPaths = ConcurrentHashMap.newKeySet();
 
-    @Test
-    void repeatsOnlyRequestsWhoseRouteUsesTheKeyHeader(@TempDir Path directory) throws Exception {
-        HttpServer node = HttpServer.create(
+    private HttpServer node;
+    private Process proxy;
+    private int port;
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @BeforeEach
+    void startProxy(@TempDir Path directory) throws Exception {
+        node = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
         node.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         node.start();
-        int port;
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
         }
+        // Without the health checks, a pause of this process cannot mark the node as down.
         String config = Files.readString(Path.of("../../deploy/haproxy.cfg"))
-                        .replace(":7000", ":" + port)
-                        .replaceAll("(?m)^ *(server|default-server ssl) .*\n", "")
-                + "  server node 127.0.0.1:" + node.getAddress().getPort() + "\n";
-        Process proxy = ReverseProxy.HAPROXY.startProcess(directory, config);
-        try (HttpClient client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            await().atMost(Duration.ofMinutes(1))
-                    .ignoreExceptions()
-                    .until(() -> sendRequest(client, port, "/readyz").join() == 200);
+                .replace(":7000", ":" + port)
+                .replaceAll("(?m)^ *(server s[2-5]|default-server) .*\n| track \\S+", "")
+                .replace("192.0.2.1:7100", "127.0.0.1:" + node.getAddress().getPort());
+        proxy = ReverseProxy.HAPROXY.startProcess(directory, config);
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> sendRequest(client, port, "/readyz").join() == 200);
+    }
 
-            List<CompletableFuture<Integer>> statuses = Stream.concat(KEYED_PATHS.stream(), UNKEYED_PATHS.stream())
-                    .map(path -> sendRequest(client, port, path))
-                    .toList();
-
-            assertThat(statuses).map(CompletableFuture::join).containsOnly(200);
-            assertThat(repeatedPaths).containsExactlyInAnyOrderElementsOf(KEYED_PATHS);
-        } finally {
+    @AfterEach
+    void stopProxy() throws InterruptedException {
+        client.shutdownNow();
+        node.stop(0);
+        if (proxy != null) {
             proxy.destroyForcibly().waitFor();
-            node.stop(0);
         }
+    }
+
+    @Test
+    void repeatsOnlyRequestsWhoseRouteUsesTheKeyHeader() {
+        List<CompletableFuture<Integer>> statuses = Stream.concat(KEYED_PATHS.stream(), UNKEYED_PATHS.stream())
+                .map(path -> sendRequest(client, port, path))
+                .toList();
+
+        assertThat(statuses).map(CompletableFuture::join).containsOnly(200);
+        assertThat(repeatedPaths).containsExactlyInAnyOrderElementsOf(KEYED_PATHS);
+    }
+
+    @Test
+    void keepsABatchWhoseBodyTheNodeReadsLate() throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/batch"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[32 << 20]))
+                .build();
+
+        assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .isEqualTo(200);
     }
 
     private static CompletableFuture<Integer> sendRequest(HttpClient client, int port, String path) {
@@ -90,7 +114,6 @@ class HaproxyConfigTest {
 
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
-            exchange.getRequestBody().readAllBytes();
             String path = exchange.getRequestURI().getPath();
             if (path.startsWith("/v1/")) {
                 if (requestedPaths.add(path)) {
@@ -99,6 +122,7 @@ class HaproxyConfigTest {
                     repeatedPaths.add(path);
                 }
             }
+            exchange.getRequestBody().readAllBytes();
             exchange.sendResponseHeaders(200, -1);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
