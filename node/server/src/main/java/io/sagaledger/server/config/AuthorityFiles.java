@@ -16,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The certificate authority in a cluster directory, and the nodes' TLS files that it issues. {@code ca.crt} lists the trusted
@@ -26,6 +27,9 @@ public final class AuthorityFiles {
 
     private static final String NEXT_KEY_FILE = "next-ca.key";
     private static final String NAME_PREFIX = "sagaledger ";
+    /** After the prefix, the first authority has the cluster's id, and each later one the time of its creation. */
+    private static final Pattern GENERATED_SUBJECT =
+            Pattern.compile("CN=" + NAME_PREFIX + "(\\p{XDigit}{16}|\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z)");
 
     private final Path directory;
 
@@ -87,7 +91,9 @@ public final class AuthorityFiles {
         X509Certificate issuer = loadAuthority().getCertificate();
         List<X509Certificate> remaining = Certificates.parseCertificates(readBundle()).stream()
                 .filter(authority -> authority.equals(issuer)
-                        || !authority.getSubjectX500Principal().getName().startsWith("CN=" + NAME_PREFIX))
+                        || !GENERATED_SUBJECT
+                                .matcher(authority.getSubjectX500Principal().getName())
+                                .matches())
                 .toList();
         writeCertificates(getBundleFile(), Certificates.encodeCertificates(remaining));
     }

@@ -32,7 +32,7 @@ class AuthorityFilesTest {
                 directory, new InitOptions(1, 5, 2, 7100, List.of("a.example"), true, null));
         files = new AuthorityFiles(directory);
         initialAuthority = files.loadAuthority().getCertificate();
-        foreignAuthority = new CertificateAuthority("foreign");
+        foreignAuthority = new CertificateAuthority("sagaledger production CA");
         bundleFile = directory.resolve("ca.crt");
         Files.writeString(bundleFile, foreignAuthority.getCredentials().certificate() + Files.readString(bundleFile));
     }

@@ -91,6 +91,18 @@ class TlsReloaderTest {
     }
 
     @Test
+    void refusesAChainWhoseTrustedPartDidNotIssueTheCertificate() throws Exception {
+        Credentials foreign = new CertificateAuthority("cluster").issueCredentials("s1n1", "localhost");
+
+        writeCredentials(
+                "node",
+                new Credentials(
+                        foreign.certificate() + authority.getCredentials().certificate(), foreign.privateKey()));
+
+        checkRefusal("peers cannot verify tls.certificate");
+    }
+
+    @Test
     void refusesTruncatedEmptyAndMissingFiles() throws Exception {
         Files.writeString(
                 files.caCertificate(), authority.getCredentials().certificate().substring(0, 200));
