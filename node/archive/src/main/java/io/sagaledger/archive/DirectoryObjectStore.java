@@ -5,13 +5,18 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -23,10 +28,18 @@ final class DirectoryObjectStore implements ObjectStore {
     /** Limits the dirty pages that a WAL sync on the same device can wait for. */
     private static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
-    private final Path root;
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
-    DirectoryObjectStore(Path root) {
+    private final Path root;
+    private final Runnable onProgress;
+
+    private DirectoryObjectStore(Path root, Runnable onProgress) {
         this.root = root;
+        this.onProgress = onProgress;
+    }
+
+    static ObjectStore open(Path root) {
+        return new TimeLimitedStore(onProgress -> new DirectoryObjectStore(root, onProgress), PROGRESS_TIMEOUT);
     }
 
     @Override
@@ -36,6 +49,7 @@ final class DirectoryObjectStore implements ObjectStore {
         createDirectory(directory);
         Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
         try {
+            copyOwnership(file, temporaryFile);
             long writtenBytes = writeFile(temporaryFile, content);
             if (writtenBytes != size) {
                 throw new IOException("the content of %s has %d bytes instead of size=%d"
@@ -48,7 +62,21 @@ final class DirectoryObjectStore implements ObjectStore {
         }
     }
 
-    private static long writeFile(Path file, Content content) throws IOException {
+    /** Keeps an object readable by the nodes if another user, such as root, rewrites it. A file that this user cannot read is no source. */
+    private static void copyOwnership(Path replacedFile, Path newFile) throws IOException {
+        if (!Files.isReadable(replacedFile)) {
+            return;
+        }
+        PosixFileAttributes replaced = Files.readAttributes(replacedFile, PosixFileAttributes.class);
+        PosixFileAttributeView target =
+                Files.getFileAttributeView(newFile, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        if (!target.getOwner().equals(replaced.owner())) {
+            target.setGroup(replaced.group());
+            target.setOwner(replaced.owner());
+        }
+    }
+
+    private long writeFile(Path file, Content content) throws IOException {
         try (InputStream input = content.openStream();
                 FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             OutputStream output = Channels.newOutputStream(channel);
@@ -59,6 +87,7 @@ final class DirectoryObjectStore implements ObjectStore {
                 length = input.readNBytes(buffer, 0, buffer.length);
                 output.write(buffer, 0, length);
                 writtenBytes += length;
+                onProgress.run();
                 if (length < buffer.length || writtenBytes % SYNC_INTERVAL_BYTES == 0) {
                     channel.force(false);
                 }
@@ -122,6 +151,7 @@ final class DirectoryObjectStore implements ObjectStore {
             } else if (key.compareTo(afterKey) > 0) {
                 try {
                     objects.add(new ObjectSummary(key, Files.size(root.resolve(key))));
+                    onProgress.run();
                 } catch (NoSuchFileException _) {
                     // The object was deleted during the listing.
                 }
@@ -132,12 +162,18 @@ final class DirectoryObjectStore implements ObjectStore {
     /** Returns the sorted keys directly below {@code directoryPrefix}. That of a directory ends with a slash. */
     private List<String> listChildren(String directoryPrefix) throws IOException {
         List<String> keys = new ArrayList<>();
-        try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directoryPrefix), "[!.]*")) {
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directoryPrefix))) {
             for (Path child : children) {
-                keys.add(directoryPrefix + child.getFileName() + (Files.isDirectory(child) ? "/" : ""));
+                String key = directoryPrefix + child.getFileName();
+                if (ObjectKeys.isKey(key)) {
+                    keys.add(Files.isDirectory(child) ? key + "/" : key);
+                }
+                onProgress.run();
             }
         } catch (NoSuchFileException _) {
             return List.of();
+        } catch (DirectoryIteratorException error) {
+            throw error.getCause();
         }
         keys.sort(null);
         return keys;
@@ -146,6 +182,11 @@ final class DirectoryObjectStore implements ObjectStore {
     @Override
     public void deleteObject(String key) throws IOException {
         Files.deleteIfExists(resolveKey(key));
+    }
+
+    @Override
+    public boolean canBeUnmounted() {
+        return true;
     }
 
     @Override

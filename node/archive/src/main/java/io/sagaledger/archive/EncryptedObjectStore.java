@@ -115,10 +115,19 @@ public final class EncryptedObjectStore extends ForwardingObjectStore {
         return BlockCipher.findKeyId(store.readRange(key, 0, BlockCipher.HEADER_BYTES));
     }
 
+    private boolean isWriteKey(Optional<Integer> keyId) throws IOException {
+        return keyId.equals(KeyRing.readFrom(keyFile).findWriteKey().map(KeyRing.MasterKey::getId));
+    }
+
+    /** Returns whether an object has the first key of the file. */
+    public boolean hasWriteKey(String key) throws IOException {
+        return isWriteKey(findKeyId(key));
+    }
+
     /** Rewrites a listed object unless it already has the first key of the file, and returns whether it did. */
     public boolean reencryptObject(ObjectSummary object) throws IOException {
         Optional<Integer> keyId = findKeyId(object.key());
-        if (keyId.equals(KeyRing.readFrom(keyFile).findWriteKey().map(KeyRing.MasterKey::getId))) {
+        if (isWriteKey(keyId)) {
             return false;
         }
         putObject(

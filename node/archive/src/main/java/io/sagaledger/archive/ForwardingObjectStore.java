@@ -28,6 +28,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean canBeUnmounted() {
+        return store.canBeUnmounted();
+    }
+
+    @Override
     public String formatUrl(String key) {
         return store.formatUrl(key);
     }

@@ -8,8 +8,12 @@ final class ObjectKeys {
 
     private ObjectKeys() {}
 
+    static boolean isKey(String name) {
+        return KEY.matcher(name).matches();
+    }
+
     static String checkKey(String key) {
-        if (!KEY.matcher(key).matches()) {
+        if (!isKey(key)) {
             throw new IllegalArgumentException("key=%s does not match %s".formatted(key, KEY));
         }
         return key;

@@ -28,7 +28,7 @@ public interface ObjectStore extends Closeable {
         try {
             URI uri = URI.create(url);
             return switch (uri.getScheme()) {
-                case "file" -> new DirectoryObjectStore(Path.of(uri));
+                case "file" -> DirectoryObjectStore.open(Path.of(uri));
                 case "s3" -> new S3ObjectStore(S3Settings.parse(uri, System.getenv()));
                 case null, default -> throw new IllegalArgumentException("the scheme must be file or s3");
             };
@@ -68,7 +68,10 @@ public interface ObjectStore extends Closeable {
         }
     }
 
-    /** Returns, in key order, the first {@code limit} objects whose keys start with {@code prefix} and are greater than {@code afterKey}. */
+    /**
+     * Returns, in key order, the first {@code limit} objects whose keys start with {@code prefix} and are greater than {@code afterKey}.
+     * Files and objects whose names are not keys are omitted, and do not count towards {@code limit}.
+     */
     List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException;
 
     default List<ObjectSummary> listObjects(String prefix) throws IOException {
@@ -77,6 +80,11 @@ public interface ObjectStore extends Closeable {
 
     /** Deletes an object if it exists. */
     void deleteObject(String key) throws IOException;
+
+    /** Returns whether an upload can succeed although the store's volume is not mounted, and then be hidden by the next mount. */
+    default boolean canBeUnmounted() {
+        return false;
+    }
 
     /** Returns the URL of an object, for messages. It has no credentials. */
     String formatUrl(String key);

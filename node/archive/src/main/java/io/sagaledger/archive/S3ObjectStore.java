@@ -121,7 +121,7 @@ final class S3ObjectStore implements ObjectStore {
     public InputStream openRange(String key, long offset, long length) throws IOException {
         String fullKey = resolveKey(key);
         String range = "bytes=" + offset + "-" + (length >= Long.MAX_VALUE - offset ? "" : offset + length - 1);
-        return sendRequest(key, s3 -> {
+        return sendQuery(key, s3 -> {
             try {
                 return s3.getObject(request ->
                         request.bucket(settings.bucket()).key(fullKey).range(range));
@@ -136,7 +136,7 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
-        return sendRequest(
+        return sendQuery(
                 prefix,
                 s3 -> s3
                         .listObjectsV2Paginator(request -> request.bucket(settings.bucket())
@@ -148,19 +148,29 @@ final class S3ObjectStore implements ObjectStore {
                                 .maxKeys(Math.min(limit, MAX_KEYS_PER_REQUEST)))
                         .contents()
                         .stream()
-                        .limit(limit)
                         .map(object -> new ObjectSummary(
                                 object.key().substring(settings.prefix().length()), object.size()))
+                        .filter(object -> ObjectKeys.isKey(object.key()))
+                        .limit(limit)
                         .toList());
     }
 
     @Override
     public void deleteObject(String key) throws IOException {
         String fullKey = resolveKey(key);
-        var _ = sendRequest(
+        var _ = sendQuery(
                 key,
                 s3 -> s3.deleteObject(
                         request -> request.bucket(settings.bucket()).key(fullKey)));
+    }
+
+    /** Sends a request without a body. It runs no code of the caller, so every exception is a failure of the store or its client. */
+    private <T> T sendQuery(String key, Function<S3Client, T> request) throws IOException {
+        try {
+            return sendRequest(key, request);
+        } catch (RuntimeException error) {
+            throw new IOException("%s at endpoint=%s: %s".formatted(formatUrl(key), settings.endpoint(), error), error);
+        }
     }
 
     private <T> T sendRequest(String key, Function<S3Client, T> request) throws IOException {

@@ -89,10 +89,10 @@ record S3Settings(
         String keyId = properties.apply("aws_access_key_id");
         String secret = properties.apply("aws_secret_access_key");
         String token = properties.apply("aws_session_token");
-        if (keyId == null || secret == null) {
+        if (keyId == null || keyId.isBlank() || secret == null || secret.isBlank()) {
             throw SdkClientException.create(sourceName + " lacks aws_access_key_id or aws_secret_access_key");
         }
-        return token == null
+        return token == null || token.isBlank()
                 ? AwsBasicCredentials.create(keyId, secret)
                 : AwsSessionCredentials.create(keyId, secret, token);
     }

@@ -1,18 +1,52 @@
 package io.sagaledger.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryObjectStoreTest implements ObjectStoreContract {
+    private final Path root;
     private final ObjectStore store;
 
     DirectoryObjectStoreTest(@TempDir Path directory) throws IOException {
-        store = ObjectStore.open(directory.resolve("archive").toUri().toString());
+        root = directory.resolve("archive");
+        store = ObjectStore.open(root.toUri().toString());
     }
 
     @Override
     public ObjectStore getStore() {
         return store;
+    }
+
+    @Test
+    void listsOnlyKeysAndFillsItsPage() throws IOException {
+        store.putObject("nodes/1", new byte[0]);
+        store.putObject("nodes/2", new byte[0]);
+        Files.createFile(root.resolve("nodes/0~"));
+        Files.createFile(Files.createDirectory(root.resolve("lost+found")).resolve("12"));
+
+        assertThat(store.listObjects("", "", 2))
+                .map(ObjectStore.ObjectSummary::key)
+                .containsExactly("nodes/1", "nodes/2");
+    }
+
+    @Test
+    void keepsTheOwnerOfAReplacedObject() throws IOException {
+        store.putObject("object", new byte[1]);
+        Path file = root.resolve("object");
+        assumeTrue(Files.getAttribute(file, "unix:uid").equals(0), "only root can change a file's owner");
+        Files.setAttribute(file, "unix:uid", 12_345);
+        Files.setAttribute(file, "unix:gid", 12_346);
+
+        store.putObject("object", new byte[2]);
+
+        assertThat(Files.readAttributes(file, "unix:uid,gid,size"))
+                .isEqualTo(Map.of("uid", 12_345, "gid", 12_346, "size", 2L));
     }
 }
