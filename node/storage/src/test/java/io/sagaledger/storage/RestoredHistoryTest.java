@@ -10,6 +10,7 @@ import io.sagaledger.storage.archive.RestoredCatalog;
 import io.sagaledger.storage.backup.OmittedHistory;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ class RestoredHistoryTest {
 
     private final List<String> warnings = new ArrayList<>();
     private ArchivingShard source;
+    private boolean allowsDeletedKeys;
     private long exportMillis;
     private int exportedEntryCount;
 
@@ -120,11 +122,60 @@ class RestoredHistoryTest {
         assertThat(computeCatalog(NO_CUTOFF).bounds().firstPage()).isZero();
         expireSourceHistory(12, 4);
 
-        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        ArchiveCatalog catalog = computeCatalog(exportMillis - 5_000);
 
         assertThat(catalog.bounds().firstPage()).isPositive();
         assertThat(restoreReplica(catalog).isHistoryReadable(13 * ENTRIES_PER_SECOND))
                 .isTrue();
+    }
+
+    @Test
+    void refusesDeletedHistoryWithUnexpiredKeysUnlessAllowed() throws IOException {
+        ArchiveCatalog verified = computeCatalog(NO_CUTOFF);
+        expireSourceHistory(12, 4);
+
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF)).hasMessageContaining("has deleted the history");
+        assertThatThrownBy(() -> createRestoredCatalog().checkObjectsExist(verified, NO_CUTOFF))
+                .hasMessageContaining("has deleted the history");
+        assertThatThrownBy(() -> createRestoredCatalog().pinObjects(verified, Long.MAX_VALUE))
+                .hasMessageContaining("has deleted the history");
+
+        allowsDeletedKeys = true;
+        assertThat(restoreReplica(computeCatalog(NO_CUTOFF)).isHistoryReadable(13 * ENTRIES_PER_SECOND))
+                .isTrue();
+        assertThat(warnings).singleElement().asString().contains("would pay again");
+    }
+
+    @Test
+    void listsTheSegmentsWithUnexpiredKeys() throws IOException {
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        long requestCount = source.store.getRequestCount();
+        createRestoredCatalog().checkObjectsExist(catalog, NO_CUTOFF);
+        assertThat(source.store.getRequestCount() - requestCount)
+                .isLessThan(source.listKeys(".pages").size() / 4);
+
+        String key = source.listKeys(".pages").get(2);
+        source.store.deleteObject(key);
+
+        createRestoredCatalog().checkObjectsExist(catalog, exportMillis - 5_000);
+        assertThatThrownBy(() -> createRestoredCatalog().checkObjectsExist(catalog, NO_CUTOFF))
+                .hasMessageContaining(key + " is missing");
+    }
+
+    @Test
+    void findsHistoryThatWasCopiedToAnArchiveThatIsNoLongerCurrent() throws IOException {
+        ArchiveCatalog catalog =
+                computeCatalog(NO_CUTOFF).selectLocation(new ArchiveLocation("second", TestCluster.CLUSTER_ID));
+        for (int index = 0; index < 10; index++) {
+            catalog = catalog.selectLocation(new ArchiveLocation("later-" + index, TestCluster.CLUSTER_ID));
+        }
+        for (String key : source.listKeys("")) {
+            source.getStore("second").putObject(key, source.store.readObject(key));
+            source.store.deleteObject(key);
+        }
+
+        restoreReplica(createRestoredCatalog().computeCatalog(catalog, NO_CUTOFF))
+                .verifyHistory();
     }
 
     @Test
@@ -163,7 +214,7 @@ class RestoredHistoryTest {
 
     @Test
     void omitsHistoryThatTheSourceDeletesBetweenVerificationAndPin() throws IOException {
-        ArchiveCatalog verified = computeCatalog(NO_CUTOFF);
+        ArchiveCatalog verified = computeCatalog(exportMillis - 5_000);
         expireSourceHistory(12, 4);
 
         TestReplica restored = restoreReplica(createRestoredCatalog().pinObjects(verified, Long.MAX_VALUE));
@@ -188,7 +239,12 @@ class RestoredHistoryTest {
 
     private RestoredCatalog createRestoredCatalog() {
         return new RestoredCatalog(
-                source::getStore, ArchivingShard.URL, TestCluster.CLUSTER_ID, TestNode.SHARD, warnings::add);
+                source::getStore,
+                ArchivingShard.URL,
+                TestCluster.CLUSTER_ID,
+                TestNode.SHARD,
+                allowsDeletedKeys,
+                warnings::add);
     }
 
     private ArchiveCatalog computeCatalog(long keyCutoffMillis) throws IOException {

@@ -395,6 +395,67 @@ class TieredHistoryTest {
     }
 
     @Test
+    void readsFromACopyAfterAnotherChangeOfTheArchive() throws IOException {
+        archiveEntries();
+        shard.setUrl("second");
+        shard.runSeconds(3, 0);
+        for (String key : shard.listKeys("")) {
+            shard.getStore("second").putObject(key, shard.store.readObject(key));
+            shard.store.deleteObject(key);
+        }
+
+        shard.setUrl("third");
+        shard.runSeconds(3, 0);
+
+        shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void uploadsUnexpiredKeysAgainSoonAfterTheArchiveWasEmptied() throws IOException {
+        shard.keySeconds = 1_000;
+        var policy = new ArchivePolicy(ArchivingShard.URL, 1_000_000);
+        for (TestNode node : shard.cluster.nodes) {
+            // The scrub then starts after 10 minutes.
+            node.sizes = StorageSizes.DEFAULT;
+            node.restartProcess();
+            node.store.setArchivePolicy(policy);
+        }
+        shard.runSeconds(1, 2_000);
+        shard.timeMillis += policy.localHistoryMillis() / 2;
+        shard.runSeconds(5, 0);
+        int segmentCount = shard.listKeys(".pages").size();
+        for (String key : shard.listKeys("")) {
+            shard.store.deleteObject(key);
+        }
+
+        TestNode owner = shard.cluster.nodes.getFirst();
+
+        owner.restartProcess();
+        owner.store.setArchivePolicy(policy);
+        shard.runSeconds(10, 0);
+
+        assertThat(shard.listKeys(".pages")).isNotEmpty().hasSize(segmentCount);
+    }
+
+    @Test
+    void deletesNoForeignObject() throws IOException {
+        archiveEntries();
+        List<String> expiredKeys = shard.listKeys(".pages");
+        List<String> foreignKeys = List.of("test/history/3/000000000000001.txt", "test/expired/3/README");
+        for (String key : foreignKeys) {
+            shard.store.putObject(key, new byte[1]);
+        }
+
+        shard.historySeconds = 10;
+        shard.runSeconds(5, 0);
+
+        assertThat(shard.store.listObjects(""))
+                .map(ObjectStore.ObjectSummary::key)
+                .containsAll(foreignKeys)
+                .doesNotContainAnyElementsOf(expiredKeys);
+    }
+
+    @Test
     void deletesExpiredObjectsOfItsOwnClusterOnly() throws IOException {
         archiveEntries();
         List<String> expiredKeys = shard.listKeys(".pages");

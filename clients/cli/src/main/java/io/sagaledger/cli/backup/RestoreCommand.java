@@ -76,7 +76,12 @@ public final class RestoreCommand implements Callable<Integer> {
         ClusterRestorer restorer = new ClusterRestorer(
                 backupDirectory,
                 Instant.ofEpochMilli(System.currentTimeMillis()),
-                new RestoreOptions(trustsClock, rehearsal, source.getArchiveUrl(), source.getKeyFile()));
+                new RestoreOptions(
+                        trustsClock,
+                        rehearsal,
+                        source.allowsDeletedKeys(),
+                        source.getArchiveUrl(),
+                        source.getKeyFile()));
         BackupManifest manifest = restorer.getManifest();
         System.out.printf(
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",

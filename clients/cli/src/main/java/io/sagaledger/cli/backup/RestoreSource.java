@@ -34,6 +34,16 @@ public final class RestoreSource {
             description = "The source cluster's archive.key. Each new node gets a copy.")
     private @Nullable Path keyFile;
 
+    @Option(
+            names = "--allow-deleted-keys",
+            description =
+                    "Restore although history_days has since deleted archived history with unexpired keys. Their retries pay again.")
+    private boolean allowsDeletedKeys;
+
+    boolean allowsDeletedKeys() {
+        return allowsDeletedKeys;
+    }
+
     /** Returns null if the source is an archive. */
     @Nullable
     Path findBackupDirectory() {
@@ -80,6 +90,7 @@ public final class RestoreSource {
                         Stream.ofNullable(backupDirectory).map(path -> "--backup=" + path.toAbsolutePath()),
                         Stream.ofNullable(archiveUrl).map(url -> "--archive=" + url),
                         selection.formatArguments().stream(),
+                        Stream.of("--allow-deleted-keys").filter(_ -> allowsDeletedKeys),
                         Stream.ofNullable(keyFile).map(path -> "--key-file=" + path.toAbsolutePath()))
                 .flatMap(Function.identity())
                 .toList();

@@ -123,7 +123,12 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         try (ObjectStoreCache stores = new ObjectStoreCache(options.keyFile())) {
             List<RestoredCatalog> shards = IntStream.range(0, groupCount)
                     .mapToObj(shard -> new RestoredCatalog(
-                            stores::getStore, retention.archiveUrl(), manifest.clusterId(), shard, warnings::add))
+                            stores::getStore,
+                            retention.archiveUrl(),
+                            manifest.clusterId(),
+                            shard,
+                            options.allowsDeletedKeys(),
+                            warnings::add))
                     .toList();
             List<ArchiveCatalog> verified = BlockingTasks.runInParallel(groupCount, MAX_THREAD_COUNT, shard -> {
                 try (ShardArchive archive = openArchive(shard)) {

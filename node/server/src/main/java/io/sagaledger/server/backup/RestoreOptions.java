@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trustsClock also accepts a backup that was taken while all clocks were ahead of this host's
  * @param rehearsal keeps the cluster from calling the banks and from writing to the archive, because the source may still run
+ * @param allowsDeletedKeys also accepts a backup with unexpired keys whose archived history the source has deleted since
  * @param archiveUrl the present location of the archive, or null for the one in the backup
  * @param keyFile the archive's keys, which each node gets, or null
  */
 public record RestoreOptions(
         boolean trustsClock,
         boolean rehearsal,
+        boolean allowsDeletedKeys,
         @Nullable String archiveUrl,
         @Nullable Path keyFile) {
-    public static final RestoreOptions DEFAULT = new RestoreOptions(false, false, null, null);
+    public static final RestoreOptions DEFAULT = new RestoreOptions(false, false, false, null, null);
 }

@@ -26,6 +26,7 @@ public final class Archiver {
     private static final long MIN_SEAL_INTERVAL_MILLIS = 1_000;
     private static final long MAX_SEAL_INTERVAL_MILLIS = 3_600_000;
     private static final long DELETION_INTERVAL_MILLIS = 3_600_000;
+    private static final long LISTING_INTERVAL_MILLIS = 300_000;
     private static final int PROPOSAL_TIMEOUT_SECONDS = 5;
     private static final int SEALS_PER_LOCAL_PERIOD = 4;
     private static final int MAX_CHECKED_SEGMENTS_PER_TASK = 64;
@@ -56,6 +57,7 @@ public final class Archiver {
     private long checkedPage;
     private long deletedPage;
     private long deletionMillis;
+    private long nextListingMillis;
 
     private volatile long lagMillis;
     private volatile long archivedBytes;
@@ -110,7 +112,8 @@ public final class Archiver {
                 context.shard(),
                 url != null || catalog.locations().isEmpty()
                         ? url
-                        : catalog.locations().getLast().url());
+                        : catalog.locations().getLast().url(),
+                catalog.locations());
     }
 
     /** Returns the page before which this cluster will upload nothing more to {@code url}. */
@@ -202,6 +205,12 @@ public final class Archiver {
             runStep(() -> checkReleasedSegments(catalog, firstLocalPage));
             if (update != null) {
                 deleteExpiredObjects(catalog, nowMillis);
+            }
+            if (update != null && url != null && nowMillis >= nextListingMillis) {
+                runStep(() -> {
+                    update.replaceMissingSegments(url);
+                    nextListingMillis = nowMillis + LISTING_INTERVAL_MILLIS;
+                });
             }
             ArchiveCatalog updated =
                     update == null ? catalog : update.computeCatalog(url, epoch, rangesWithLoss, this::runStep);

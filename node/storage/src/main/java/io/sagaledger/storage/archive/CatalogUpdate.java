@@ -114,6 +114,33 @@ final class CatalogUpdate {
                         .readUpperBound(new ArchiveView(objects, catalog, true).extendHistory(history), page);
     }
 
+    /**
+     * Lists the unreleased segments that have unexpired keys, which each new base of the backup needs, and the last one. If one is
+     * missing, it discards all unreleased segments and throws.
+     */
+    void replaceMissingSegments(String url) throws IOException {
+        catalog = catalog.selectLocation(
+                new ArchiveLocation(url, objects.archive().getClusterId()));
+        ArchiveBounds bounds = catalog.bounds();
+        if (bounds.releasedPage() == bounds.endPage()) {
+            return;
+        }
+        objects.archive().checkShared(url, members.get());
+        try {
+            long page = objects.skipRanges(
+                    catalog.roots(),
+                    range -> range.endPage() <= bounds.releasedPage() || range.endMillis() < cutoffs.keyMillis(),
+                    0);
+            objects.checkSegmentsExist(
+                    catalog, Math.clamp(page, bounds.releasedPage(), bounds.endPage() - 1), bounds.endPage());
+        } catch (ArchiveException error) {
+            if (error.isObjectLost()) {
+                discardUnreleasedSegments(url);
+            }
+            throw error;
+        }
+    }
+
     private void replaceLostObjects(String url, List<ArchivedRange> rangesWithLoss) throws IOException {
         if (rangesWithLoss.stream()
                 .anyMatch(range -> range.firstPage() >= catalog.bounds().releasedPage()

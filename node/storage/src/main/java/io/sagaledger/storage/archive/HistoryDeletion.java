@@ -29,16 +29,17 @@ record HistoryDeletion(ObjectStore store, String clusterId, int shard) {
 
     /** Deletes the unpinned objects that end at or before {@code page}, including uploads that were never logged. */
     void deleteObjectsBefore(long page, long nowMillis) throws IOException {
-        if (listObjectsBetween(0, page, 1).isEmpty()) {
+        if (listKeysUpTo(ShardObjects.formatPrefix(clusterId, shard), page).stream()
+                .noneMatch(HistoryKeys::isObjectKey)) {
             return;
         }
         recordExpiredPage(page);
         long pinnedPage = findMaxPage(listMarkers("pins"), nowMillis);
-        List<String> keys;
-        do {
-            keys = listObjectsBetween(pinnedPage, page, KEYS_PER_LISTING);
+        List<String> keys = listKeysUpTo(ShardObjects.formatPrefix(clusterId, shard, pinnedPage + 1), page);
+        while (!keys.isEmpty()) {
             deleteObjects(keys);
-        } while (keys.size() == KEYS_PER_LISTING);
+            keys = keys.size() < KEYS_PER_LISTING ? List.of() : listKeysUpTo(keys.getLast(), page);
+        }
     }
 
     /** The page is in the key, so that a former owner cannot lower it. */
@@ -52,14 +53,16 @@ record HistoryDeletion(ObjectStore store, String clusterId, int shard) {
 
     private void deleteObjects(List<String> keys) throws IOException {
         for (String key : keys) {
-            store.deleteObject(key);
+            if (HistoryKeys.isObjectKey(key)) {
+                store.deleteObject(key);
+            }
         }
     }
 
-    private List<String> listObjectsBetween(long afterEndPage, long maxEndPage, int limit) throws IOException {
-        String afterKey = ShardObjects.formatPrefix(clusterId, shard, afterEndPage + 1);
+    /** Returns one page, which can have foreign objects. */
+    private List<String> listKeysUpTo(String afterKey, long maxEndPage) throws IOException {
         String endKey = ShardObjects.formatPrefix(clusterId, shard, maxEndPage + 1);
-        return store.listObjects(ShardObjects.formatPrefix(clusterId, shard), afterKey, limit).stream()
+        return store.listObjects(ShardObjects.formatPrefix(clusterId, shard), afterKey, KEYS_PER_LISTING).stream()
                 .map(ObjectStore.ObjectSummary::key)
                 .filter(key -> key.compareTo(endKey) < 0)
                 .toList();

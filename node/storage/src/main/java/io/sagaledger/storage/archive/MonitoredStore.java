@@ -1,9 +1,12 @@
 package io.sagaledger.storage.archive;
 
 import io.sagaledger.archive.ForwardingObjectStore;
+import io.sagaledger.archive.ObjectDamagedException;
+import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,9 +15,11 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /**
- * A node's store, which derives the node's {@link ArchiveAccess} from failed uploads and from a periodic probe. The probe reads the other
+ * A node's store, which derives the node's {@link ArchiveAccess} from failed requests and from a periodic probe. The probe reads the other
  * nodes' markers, which proves that they use the same store and keys, and rewrites this node's. Thread-safe.
  */
 public final class MonitoredStore extends ForwardingObjectStore {
@@ -140,11 +145,57 @@ public final class MonitoredStore extends ForwardingObjectStore {
 
     @Override
     public void putObject(String key, long size, Content content) throws IOException {
-        try {
+        monitorRequest(() -> {
+            // The volume can disappear between two probes, and between the first check and the upload.
+            checkMounted(key);
             store.putObject(key, size, content);
+            checkMounted(key);
+            return true;
+        });
+    }
+
+    private void checkMounted(String key) throws IOException {
+        if (!store.canBeUnmounted() || key.startsWith(markerPrefix)) {
+            return;
+        }
+        Set<String> expectedKeys = readableMarkers;
+        List<String> keys =
+                store.listObjects(markerPrefix).stream().map(ObjectSummary::key).toList();
+        if (keys.isEmpty() || !keys.containsAll(expectedKeys)) {
+            throw new IOException("markers are missing from %s, so the archive is unmounted or was emptied"
+                    .formatted(store.formatUrl(markerPrefix)));
+        }
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) throws IOException {
+        return new ProxyInputStream(monitorRequest(() -> store.openRange(key, offset, length))) {
+            @Override
+            protected void handleIOException(IOException error) throws IOException {
+                recordUnlessAnswered(error);
+                throw error;
+            }
+        };
+    }
+
+    @Override
+    public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
+        return monitorRequest(() -> store.listObjects(prefix, afterKey, limit));
+    }
+
+    private <T> T monitorRequest(IOSupplier<T> request) throws IOException {
+        try {
+            return request.get();
         } catch (IOException error) {
-            recordFailure(error);
+            recordUnlessAnswered(error);
             throw error;
+        }
+    }
+
+    /** A missing or damaged object is the same for all nodes. */
+    private void recordUnlessAnswered(IOException error) {
+        if (!(error instanceof ObjectNotFoundException || error instanceof ObjectDamagedException)) {
+            recordFailure(error);
         }
     }
 }

@@ -7,11 +7,9 @@ import io.sagaledger.storage.history.ArchiveLocation;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.Pages;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,29 +25,57 @@ public final class RestoredCatalog {
 
     private final ShardObjects objects;
     private final String sourceClusterId;
+    private final boolean allowsDeletedKeys;
     private final Consumer<String> warningSink;
 
-    /** Reads like a node whose {@code archive_url} is {@code url}. */
+    /**
+     * Reads like a node whose {@code archive_url} is {@code url}.
+     *
+     * @param allowsDeletedKeys makes it a warning that the source has deleted history with unexpired keys
+     */
     public RestoredCatalog(
             ArchivePorts.StoreProvider stores,
             @Nullable String url,
             String sourceClusterId,
             int shard,
+            boolean allowsDeletedKeys,
             Consumer<String> warningSink) {
         this.sourceClusterId = sourceClusterId;
+        this.allowsDeletedKeys = allowsDeletedKeys;
         this.warningSink = warningSink;
         objects = new ShardObjects(new NodeArchive("", 0, ArchivePorts.createInline(stores), () -> 0), shard, url);
     }
 
     /**
-     * Returns the catalog of the restored shard, or throws an error that names a missing or damaged object with unexpired keys.
+     * Returns the catalog of the restored shard, or throws an error that names deleted, missing or damaged history with unexpired keys.
      *
      * @param keyCutoffMillis the restored cluster forgets older keys
      */
     public ArchiveCatalog computeCatalog(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
+        return adaptCatalog(catalog, keyCutoffMillis, this::verifyIndexedPages);
+    }
+
+    /** Throws like {@link #computeCatalog}, but lists the objects instead of verifying their content. */
+    public void checkObjectsExist(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
+        if (catalog.bounds().firstIndexedPage() < catalog.bounds().releasedPage()) {
+            adaptCatalog(
+                    catalog,
+                    keyCutoffMillis,
+                    restored -> objects.withLocations(restored)
+                            .checkSegmentsExist(
+                                    restored,
+                                    restored.bounds().firstIndexedPage(),
+                                    restored.bounds().releasedPage()));
+        }
+    }
+
+    private ArchiveCatalog adaptCatalog(
+            ArchiveCatalog catalog, long keyCutoffMillis, Consumer<ArchiveCatalog> verification) throws IOException {
         try {
-            ArchiveCatalog restored = omitExpiredKeys(omitDeletedHistory(catalog), keyCutoffMillis);
-            verifyIndexedPages(restored);
+            long deletedPage = readDeletedPage(catalog);
+            ArchiveCatalog restored =
+                    omitDeletedHistory(omitExpiredKeys(catalog, keyCutoffMillis, deletedPage), deletedPage);
+            verification.accept(restored);
             return restored;
         } catch (ArchiveException error) {
             throw new IOException(error.getMessage() + (error.isObjectLost() ? "" : ": " + error.getCause()), error);
@@ -58,9 +84,9 @@ public final class RestoredCatalog {
 
     /**
      * Keeps the clusters that wrote the objects of {@code catalog} from deleting them before {@code expiryMillis}. Returns the catalog
-     * without what the source deleted until then.
+     * without what the source deleted until then, or throws if that has unexpired keys.
      */
-    public ArchiveCatalog pinObjects(ArchiveCatalog catalog, long expiryMillis) {
+    public ArchiveCatalog pinObjects(ArchiveCatalog catalog, long expiryMillis) throws IOException {
         if (catalog.roots().isEmpty()) {
             return catalog;
         }
@@ -75,15 +101,28 @@ public final class RestoredCatalog {
                 return endPage;
             });
         }
-        return omitDeletedHistory(catalog);
+        return omitDeletedHistory(catalog, readDeletedPage(catalog));
     }
 
     /** The source can have run after the backup. Its own pins protect the objects of its ancestors. */
-    private ArchiveCatalog omitDeletedHistory(ArchiveCatalog catalog) {
+    private long readDeletedPage(ArchiveCatalog catalog) {
+        return runInEachStore(catalog, sourceClusterId, HistoryDeletion::readExpiredPage);
+    }
+
+    private ArchiveCatalog omitDeletedHistory(ArchiveCatalog catalog, long deletedPage) throws IOException {
         ArchiveBounds bounds = catalog.bounds();
-        long expiredPage = runInEachStore(catalog, sourceClusterId, HistoryDeletion::readExpiredPage);
-        return catalog.withBounds(
-                bounds.withFirstPage(Math.clamp(expiredPage, bounds.firstPage(), bounds.releasedPage())));
+        long firstPage = Math.clamp(deletedPage, bounds.firstPage(), bounds.releasedPage());
+        if (firstPage > bounds.firstIndexedPage()) {
+            String problem =
+                    "cluster %s has deleted the history of shard=%d before page=%d under history_days, and it has keys that are unexpired in this backup, so their retries would pay again"
+                            .formatted(sourceClusterId, objects.shard(), firstPage);
+            if (!allowsDeletedKeys) {
+                throw new IOException(
+                        problem + "; restore a later backup, or accept that with 'restore --allow-deleted-keys'");
+            }
+            warningSink.accept(problem);
+        }
+        return catalog.withBounds(bounds.withFirstPage(firstPage));
     }
 
     /** Returns the highest result. A store can be retired or read-only, which must not prevent a restore. */
@@ -105,32 +144,22 @@ public final class RestoredCatalog {
         return maxResult;
     }
 
-    private ArchiveCatalog omitExpiredKeys(ArchiveCatalog catalog, long cutoffMillis) {
+    private ArchiveCatalog omitExpiredKeys(ArchiveCatalog catalog, long cutoffMillis, long deletedPage) {
         ArchiveBounds bounds = catalog.bounds();
         if (bounds.firstIndexedPage() == bounds.releasedPage()) {
             return catalog;
         }
-        long page = skipRanges(
-                catalog.roots(),
-                range -> range.endPage() <= bounds.firstIndexedPage() || range.endMillis() < cutoffMillis);
+        long page = objects.withLocations(catalog)
+                .skipRanges(
+                        catalog.roots(),
+                        range -> range.endPage() <= bounds.firstIndexedPage() || range.endMillis() < cutoffMillis,
+                        deletedPage);
         return catalog.withBounds(
                 bounds.withFirstIndexedPage(Math.clamp(page, bounds.firstIndexedPage(), bounds.releasedPage())));
     }
 
-    /** Returns the end page of the leading segments that are skipped, or 0. A skipped parent stands for all of its segments. */
-    private long skipRanges(List<ArchivedRange> ranges, Predicate<ArchivedRange> isSkipped) {
-        long page = 0;
-        for (ArchivedRange range : ranges) {
-            if (!isSkipped.test(range)) {
-                return range.tier() == 0 ? page : Math.max(page, skipRanges(objects.getChildren(range), isSkipped));
-            }
-            page = range.endPage();
-        }
-        return page;
-    }
-
     private void verifyIndexedPages(ArchiveCatalog catalog) {
-        var view = new ArchiveView(objects, catalog, true);
+        var view = new ArchiveView(objects.withLocations(catalog), catalog, true);
         long endPage = catalog.bounds().releasedPage();
         long page = catalog.bounds().firstIndexedPage();
         while (page < endPage) {

@@ -10,14 +10,19 @@ import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveException;
+import io.sagaledger.storage.history.ArchiveLocation;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.PageBuffer;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.index.BucketIndex;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +30,20 @@ import org.jspecify.annotations.Nullable;
  * Names, reads, verifies and deletes the archived objects of one shard. Thread-safe. Reads block, and throw {@link ArchiveException}.
  *
  * @param currentUrl is tried before the URL to which an object was written, so that the operator can move an archive
+ * @param locations are tried last, because an archive to which objects were moved can become a former one
  */
 record ShardObjects(
-        NodeArchive archive, int shard, @Nullable String currentUrl) {
+        NodeArchive archive, int shard, @Nullable String currentUrl, List<ArchiveLocation> locations) {
 
     private static final int PAGES_PER_READ = 1024;
+
+    ShardObjects(NodeArchive archive, int shard, @Nullable String currentUrl) {
+        this(archive, shard, currentUrl, List.of());
+    }
+
+    ShardObjects withLocations(ArchiveCatalog catalog) {
+        return new ShardObjects(archive, shard, currentUrl, catalog.locations());
+    }
 
     /** Keys sort by the end page that follows this prefix, which is their order of expiry. */
     static String formatPrefix(String clusterId, int shard) {
@@ -155,6 +169,59 @@ record ShardObjects(
         return range;
     }
 
+    /** Throws unless the pages from {@code firstPage} to before {@code endPage} have objects. It reads only those that the current store does not list. */
+    void checkSegmentsExist(ArchiveCatalog catalog, long firstPage, long endPage) {
+        Map<String, Set<String>> keysByCluster = new HashMap<>();
+        long page = firstPage;
+        while (page < endPage) {
+            ArchivedRange segment = findSegment(catalog, page);
+            Set<String> keys =
+                    keysByCluster.computeIfAbsent(segment.location().clusterId(), _ -> listKeysFrom(segment));
+            if (!keys.contains(formatPagesKey(segment))) {
+                readPages(segment, segment.endPage() - 1, 1);
+            }
+            page = segment.endPage();
+        }
+    }
+
+    private Set<String> listKeysFrom(ArchivedRange segment) {
+        if (currentUrl == null) {
+            return Set.of();
+        }
+        String prefix = formatPrefix(segment.location().clusterId(), shard);
+        String afterKey = formatPrefix(segment.location().clusterId(), shard, segment.endPage());
+        try {
+            return archive
+                    .getPorts()
+                    .stores()
+                    .getStore(currentUrl)
+                    .listObjects(prefix, afterKey, Integer.MAX_VALUE)
+                    .stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .collect(Collectors.toSet());
+        } catch (IOException cause) {
+            throw new ArchiveException("the archive objects in %s cannot be listed".formatted(prefix), false, cause);
+        }
+    }
+
+    /**
+     * Returns the end page of the leading segments that are skipped, or 0. A skipped parent stands for all of its segments.
+     *
+     * @param deletedPage a parent that ends at or before it is not read
+     */
+    long skipRanges(List<ArchivedRange> ranges, Predicate<ArchivedRange> isSkipped, long deletedPage) {
+        long page = 0;
+        for (ArchivedRange range : ranges) {
+            if (!isSkipped.test(range)) {
+                return range.tier() == 0 || range.endPage() <= deletedPage
+                        ? page
+                        : Math.max(page, skipRanges(getChildren(range), isSkipped, deletedPage));
+            }
+            page = range.endPage();
+        }
+        return page;
+    }
+
     /** Reads from an object whose unit {@code n} ends with a checksum under {@code salt + n}. */
     private byte[] readUnits(ArchivedRange range, String key, long salt, int unitBytes, long firstUnit, int unitCount) {
         int length = unitCount * unitBytes;
@@ -182,7 +249,26 @@ record ShardObjects(
                 // The object has not been copied there.
             }
         }
-        return readFromStore(originalUrl, key, read, isValid);
+        try {
+            return readFromStore(originalUrl, key, read, isValid);
+        } catch (ArchiveException error) {
+            for (String url : listOtherUrls(originalUrl)) {
+                try {
+                    return readFromStore(url, key, read, isValid);
+                } catch (ArchiveException otherError) {
+                    error.addSuppressed(otherError);
+                }
+            }
+            throw error;
+        }
+    }
+
+    private List<String> listOtherUrls(String originalUrl) {
+        return locations.reversed().stream()
+                .map(ArchiveLocation::url)
+                .filter(url -> !url.equals(originalUrl) && !url.equals(currentUrl))
+                .distinct()
+                .toList();
     }
 
     private byte[] readFromStore(String url, String key, ObjectRead read, Predicate<byte[]> isValid) {

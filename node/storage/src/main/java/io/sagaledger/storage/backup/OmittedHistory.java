@@ -10,6 +10,7 @@ import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.ArchiveBounds;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
@@ -56,11 +57,26 @@ public final class OmittedHistory {
                     history.catalog().version() > original.catalog().version()
                             && (!omitsPages || history.catalog().bounds().endPage() >= firstIncludedPage);
             ArchiveCatalog catalog = usesLoggedCatalog ? history.catalog() : original.catalog();
-            return history.withCatalog(
-                    omitsPages && catalog.bounds().releasedPage() < firstIncludedPage
-                            ? catalog.withBounds(catalog.bounds().withReleasedPage(firstIncludedPage))
-                            : catalog);
+            return history.withCatalog(releaseOnlyOmittedPages(catalog, omitsPages, firstIncludedPage));
         });
+    }
+
+    /** The replay recreates all later pages, so a restore does not need their objects even if the source has released them. */
+    private static ArchiveCatalog releaseOnlyOmittedPages(
+            ArchiveCatalog catalog, boolean omitsPages, long firstIncludedPage) {
+        ArchiveBounds bounds = catalog.bounds();
+        long releasedPage = omitsPages ? firstIncludedPage : Math.min(bounds.releasedPage(), firstIncludedPage);
+        return catalog.withBounds(bounds.withFirstIndexedPage(Math.min(bounds.firstIndexedPage(), releasedPage))
+                .withReleasedPage(releasedPage));
+    }
+
+    /** Reads only the footer of {@code checkpoint}, and returns its catalog with the pages that a history file of {@code historyBytes} omits as the released ones. */
+    public static ArchiveCatalog readCatalog(StorageFile checkpoint, long historyBytes, String clusterId, int shard)
+            throws IOException {
+        long salt = Directory.computeSalt(NodeStorage.getShardPath(shard), clusterId);
+        HistoryState history = Checkpoint.open(0, checkpoint, salt).metadata().history();
+        long firstIncludedPage = history.getEndPage() - historyBytes / Pages.PAGE_BYTES;
+        return releaseOnlyOmittedPages(history.catalog(), firstIncludedPage > history.firstPage(), firstIncludedPage);
     }
 
     private void rewriteFooter(UnaryOperator<HistoryState> change) throws IOException {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The replicated description of a shard's archived history. Its size is logarithmic in the number of segments.
  *
  * @param version the number of logged updates
- * @param locations the latest ones to which the shard has written, oldest first
+ * @param locations those to which the shard has written, oldest first. The operator can have copied an object to any of them.
  * @param roots ordered by first page. A page belongs to the last one that starts at or before it.
  * @param firstMergeablePage earlier roots are never merged, because the index of one is lost
  */
@@ -28,8 +28,6 @@ public record ArchiveCatalog(
 
     /** A higher count stores fewer copies of each key, and makes a lookup read more indexes (journal/tiered-history.md). */
     private static final int CHILD_COUNT = 16;
-
-    private static final int MAX_LOCATION_COUNT = 8;
 
     /** A future root, of whose index the first {@code writtenPartCount} parts exist. */
     public record Merge(ArchivedRange parent, int writtenPartCount) {}
@@ -62,9 +60,7 @@ public record ArchiveCatalog(
         List<ArchiveLocation> latest = new ArrayList<>(locations);
         latest.remove(location);
         latest.add(location);
-        if (latest.size() > MAX_LOCATION_COUNT) {
-            latest.removeFirst();
-        }
+
         return new ArchiveCatalog(version, bounds, List.copyOf(latest), roots, firstMergeablePage, null)
                 .discardUnreleasedSegments();
     }

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.archive.EncryptedObjectStore;
+import io.sagaledger.archive.ForwardingObjectStore;
 import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.MemoryObjectStore;
+import io.sagaledger.archive.ObjectNotFoundException;
+import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,8 +34,11 @@ class MonitoredStoreTest {
     @BeforeEach
     void writeMarkers(@TempDir Path directory) throws IOException {
         keyFile = Files.writeString(directory.resolve("keys"), KeyRing.generateKeyLine());
-        store = new MonitoredStore(
-                new EncryptedObjectStore(objects, keyFile), "test", 0, this::runProbe, () -> nowNanos, warnings::add);
+        monitorStore(new EncryptedObjectStore(objects, keyFile));
+    }
+
+    private void monitorStore(ObjectStore target) throws IOException {
+        store = new MonitoredStore(target, "test", 0, this::runProbe, () -> nowNanos, warnings::add);
         for (int member : MEMBERS) {
             store.putObject("test/nodes/" + member, new byte[0]);
         }
@@ -71,6 +79,50 @@ class MonitoredStoreTest {
 
         assertThat(getAccessAfterSeconds(12)).isEqualTo(ArchiveAccess.NONE);
         assertThat(objects.listObjects("")).isEmpty();
+    }
+
+    @Test
+    void remembersAFailedDownloadButNotAMissingObject() {
+        assertThatThrownBy(() -> store.readObject("missing")).isInstanceOf(ObjectNotFoundException.class);
+        assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.HEALTHY);
+
+        objects.setOutage(() -> true);
+        assertThatThrownBy(() -> store.readObject("large")).isInstanceOf(IOException.class);
+        objects.setOutage(() -> false);
+
+        assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.UNRELIABLE);
+    }
+
+    @Test
+    void remembersADownloadThatFailsAfterItsStart() throws IOException {
+        monitorStore(new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public void putObject(String key, long size, Content content) throws IOException {
+                store.putObject(key, size, content);
+            }
+
+            @Override
+            public InputStream openRange(String key, long offset, long length) throws IOException {
+                return key.equals("large") ? new BrokenInputStream() : store.openRange(key, offset, length);
+            }
+        });
+
+        assertThatThrownBy(() -> store.readObject("large")).isInstanceOf(IOException.class);
+
+        assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.UNRELIABLE);
+    }
+
+    @Test
+    void writesNothingToADirectoryThatWasUnmountedAfterTheLastProbe(@TempDir Path directory) throws IOException {
+        Path mountPoint = directory.resolve("archive");
+        monitorStore(
+                new EncryptedObjectStore(ObjectStore.open(mountPoint.toUri().toString()), keyFile));
+        Files.move(mountPoint, directory.resolve("volume"));
+        Files.createDirectory(mountPoint);
+
+        assertThatThrownBy(() -> store.putObject("backup/log", new byte[1])).hasMessageContaining("unmounted");
+
+        assertThat(mountPoint).isEmptyDirectory();
     }
 
     private void runProbe(Runnable probe) {

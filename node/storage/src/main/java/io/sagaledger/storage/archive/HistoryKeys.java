@@ -1,0 +1,16 @@
+package io.sagaledger.storage.archive;
+
+import java.util.regex.Pattern;
+
+/** Distinguishes the objects that nodes and {@code restore} write below a cluster's id from foreign ones. */
+public final class HistoryKeys {
+    private static final Pattern OBJECT_KEY = Pattern.compile("[^/]+/(nodes/[0-9]+"
+            + "|history/[0-9]+/[0-9]+(-[0-9]+){4}\\.(pages|children|index-[0-9]+)"
+            + "|(pins|expired)/[0-9]+/[0-9]{1,18}(-until-[0-9]{1,18})?)");
+
+    private HistoryKeys() {}
+
+    public static boolean isObjectKey(String key) {
+        return OBJECT_KEY.matcher(key).matches();
+    }
+}
