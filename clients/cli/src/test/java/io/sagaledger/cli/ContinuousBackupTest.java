@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.cli.backup.RestoreCommand;
 import io.sagaledger.client.NewAccount;
@@ -14,6 +15,7 @@ import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.server.backup.continuous.ArchiveReencryption;
 import io.sagaledger.server.backup.continuous.ArchivedCut;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Loses a site and then the archive for a while, both under load, loses the whole cluster, and restores from the archive alone. */
@@ -69,6 +72,7 @@ class ContinuousBackupTest {
     private final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
     private volatile boolean loadStopped;
     private TestArchive archive;
+    private Path formerDirectory;
     private LocalCluster restored;
     private SagaledgerClient client;
     private Instant timeInOutage;
@@ -84,7 +88,8 @@ class ContinuousBackupTest {
             archive = new TestArchive(directory, source);
             source.setLocalHistorySeconds(LOCAL_HISTORY_SECONDS);
             source.startNodes();
-            useFormerArchive(source, directory.resolve("former"));
+            formerDirectory = directory.resolve("former");
+            useFormerArchive(source, formerDirectory);
             runUnderLoad(source);
             source.getFaults().killNodes(SURVIVING_SITES);
         }
@@ -250,9 +255,12 @@ class ContinuousBackupTest {
                 .allSatisfy(file -> {
                     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                             .isEqualTo("rw-------");
-                    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
-                            .startsWith("SLCRYPT1")
-                            .doesNotContain(signingSecret, "key_hash_seed");
+                    // An upload that was interrupted before its first write leaves an empty temporary file.
+                    if (Files.size(file) > 0 || !file.toString().endsWith(".tmp")) {
+                        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                                .startsWith("SLCRYPT1")
+                                .doesNotContain(signingSecret, "key_hash_seed");
+                    }
                 });
         assertThatThrownBy(() -> ArchivedCut.findCut(ObjectStore.open(archive.getUrl()), null, null))
                 .hasMessageContaining("--key-file");
@@ -263,6 +271,7 @@ class ContinuousBackupTest {
     void namesDamagedOrMissingObject(String kind, String suffix, @TempDir Path directory) throws Exception {
         Path copy = directory.resolve("copy");
         FileTrees.copyTree(archive.getObjectDirectory(), copy);
+        copyFormerHistory(copy);
         // Without encryption, only the objects' own checksums find the damage.
         Path keyFile = Files.writeString(directory.resolve("keys"), "none\n" + archive.readKeys());
         assertThat(Main.executeCommand("archive", "reencrypt", "--archive=file://" + copy, "--key-file=" + keyFile))
@@ -305,6 +314,80 @@ class ContinuousBackupTest {
             Files.write(object, content);
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/history/2/.*pages", "/parts/.*/shard-2/.*checkpoint-0"})
+    void reportsNoCutThatLacksAnObject(String pattern, @TempDir Path directory) throws Exception {
+        String[] command = {"archive", "status", "--archive=" + archive.getUrl(), archive.getKeyOption()};
+        assertThat(Main.executeCommand(command)).isZero();
+        List<Path> objects = objectsOfSource.stream()
+                .filter(path -> path.toString().matches(".*" + pattern))
+                .toList();
+
+        for (Path object : objects) {
+            Files.move(object, directory.resolve(object.getFileName()));
+        }
+        try {
+            assertThat(Main.executeCommand(command)).isOne();
+        } finally {
+            for (Path object : objects) {
+                Files.move(directory.resolve(object.getFileName()), object);
+            }
+        }
+    }
+
+    @Test
+    void reencryptsNoForeignFile(@TempDir Path directory) throws Exception {
+        Path copy = directory.resolve("copy");
+        FileTrees.copyTree(archive.getObjectDirectory(), copy);
+        copyFormerHistory(copy);
+        Path foreignFile =
+                Files.writeString(Files.createDirectory(copy.resolve("full")).resolve("manifest.json"), "{}");
+        String newKey = KeyRing.generateKeyLine();
+        Path keyFile = Files.writeString(directory.resolve("keys"), newKey + archive.readKeys() + "none\n");
+
+        assertThat(Main.executeCommand("archive", "reencrypt", "--archive=file://" + copy, "--key-file=" + keyFile))
+                .isZero();
+
+        assertThat(foreignFile).hasBinaryContent("{}".getBytes(StandardCharsets.UTF_8));
+        Files.writeString(keyFile, newKey);
+        assertThat(Main.executeCommand("archive", "status", "--archive=file://" + copy, "--key-file=" + keyFile))
+                .isZero();
+    }
+
+    /** To the copy, which lacks the history, the original is a former archive. */
+    @Test
+    void requiresOldKeysWhileAFormerArchiveHasHistoryUnderThem(@TempDir Path directory) throws Exception {
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        FileTrees.copyTree(archive.getObjectDirectory().resolve("backup"), copy.resolve("backup"));
+        copyFormerHistory(copy);
+        Path keyFile = Files.writeString(directory.resolve("keys"), archive.readKeys());
+        var reencryption = new ArchiveReencryption("file://" + copy, keyFile);
+        reencryption.reencryptObjects(_ -> {});
+
+        Files.writeString(keyFile, KeyRing.generateKeyLine() + archive.readKeys());
+
+        assertThatThrownBy(() -> reencryption.reencryptObjects(_ -> {}))
+                .hasMessageContainingAll("keep the old keys", archive.getUrl());
+        archive.setAvailable(false);
+        try {
+            assertThatThrownBy(() -> reencryption.reencryptObjects(_ -> {}))
+                    .hasMessageContainingAll("keep the old keys", archive.getUrl());
+        } finally {
+            archive.setAvailable(true);
+        }
+    }
+
+    /** Retires the former archive, whose history {@code archive reencrypt} would otherwise report. */
+    private void copyFormerHistory(Path target) throws IOException {
+        for (Path file : FileTrees.listTree(formerDirectory)) {
+            Path key = formerDirectory.relativize(file);
+            if (Files.isRegularFile(file) && key.toString().contains("/history/")) {
+                Files.createDirectories(target.resolve(key).getParent());
+                Files.copy(file, target.resolve(key));
+            }
+        }
     }
 
     private void assertStateAtCut(SagaledgerClient restoredClient, Instant cutTime) throws Exception {
@@ -357,7 +440,8 @@ class ContinuousBackupTest {
         }
         return lines.stream()
                 .filter(line -> line.startsWith("sagaledger_" + name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))));
+                .mapToDouble(line ->
+                        Double.parseDouble(line.substring(line.lastIndexOf(' ')).replace("+Inf", "Infinity")));
     }
 
     private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> futures) {

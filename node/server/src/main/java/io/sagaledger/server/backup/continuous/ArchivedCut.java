@@ -1,23 +1,33 @@
 package io.sagaledger.server.backup.continuous;
 
 import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.runtime.RestoredState;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.backup.BlockingTasks;
+import io.sagaledger.storage.archive.ArchivePorts;
 import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The last consistent cut of a cluster, up to a given time, for which an archive has every shard's base and log. */
@@ -209,6 +219,55 @@ public final class ArchivedCut {
             return shard;
         });
         manifests.getLast().withContent(readTime(), files).writeTo(directory);
+    }
+
+    /**
+     * Throws an error that names a part of a base or a segment of history that a restore needs and {@code stores} lack. It does not
+     * verify their content.
+     *
+     * @param url that of the archive that has this cut
+     */
+    public void checkObjectsExist(ArchivePorts.StoreProvider stores, String url) throws IOException {
+        List<ArchiveCatalog> histories = BlockingTasks.runInParallel(catalogs.size(), REQUEST_THREAD_COUNT, shard -> {
+            ShardCatalog catalog = catalogs.get(shard);
+            return catalog.readUsableBase(
+                    chains.get(shard), cutNumber, chain -> BaseObjects.readCatalog(catalog.getObjects(), chain.base()));
+        });
+        if (histories.stream()
+                .allMatch(history ->
+                        history.bounds().firstIndexedPage() == history.bounds().releasedPage())) {
+            return;
+        }
+        long keyCutoffMillis = readRetention().getKeyCutoffMillis(readTime().toEpochMilli());
+        BlockingTasks.runInParallel(catalogs.size(), REQUEST_THREAD_COUNT, shard -> {
+            catalogs.get(shard).getObjects().checkHistoryExists(stores, url, histories.get(shard), keyCutoffMillis);
+            return shard;
+        });
+    }
+
+    /** Replays the control shard in a temporary directory. */
+    private Retention readRetention() throws IOException {
+        var sharding = new Sharding(getShardCount());
+        int shard = sharding.getControlShard();
+        Path directory = Files.createTempDirectory("sagaledger-replay-");
+        try {
+            ShardCatalog.DownloadedBase base =
+                    catalogs.get(shard).downloadBase(chains.get(shard), cutNumber, directory);
+            new LogReplayer(catalogs.get(shard).getObjects(), base.chain(), directory)
+                    .replayToCut(base.manifest(), cutNumber);
+            var config = new SagaConfig(
+                    shard,
+                    sharding,
+                    HexFormat.fromHexDigitsToLong(base.manifest().keyHashSeed()));
+            try (ShardArchive files = ShardArchive.open(directory, getClusterId(), shard)) {
+                Settings settings = files.restoreState((_, chunks) -> new RestoredState(config, chunks))
+                        .getMachine()
+                        .getSettings();
+                return Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
+            }
+        } finally {
+            PathUtils.deleteDirectory(directory);
+        }
     }
 
     List<ShardCatalog.DownloadedBase> downloadBases(Path directory) throws IOException {

@@ -3,9 +3,11 @@ package io.sagaledger.server.backup.continuous;
 import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.replica.ShardExport;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.archive.ArchivePorts;
+import io.sagaledger.storage.archive.RestoredCatalog;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,12 +16,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The backup objects of one shard of one cluster. docs/backup.md has the layout. Every method blocks. */
 record BackupObjects(ObjectStore store, String clusterId, int shard) {
     private static final String BASES = "backup/bases/";
     private static final String PARTS = "backup/parts/";
     private static final String LOGS = "backup/logs/";
+    private static final Pattern SHARD_OF_BASE = Pattern.compile(BASES + "([^/]+)/shard-([0-9]{1,9})/.*");
     private static final int PAGE_SIZE = 1000;
 
     /** Sorts after every character of a key. */
@@ -36,11 +41,23 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
             }
             afterKey = page.getFirst().key();
             int idEnd = afterKey.indexOf('/', BASES.length());
-            if (idEnd >= 0 && BaseName.parseKey(afterKey).isPresent()) {
+            if (ObjectNames.isObjectKey(afterKey)) {
                 keys.put(afterKey.substring(BASES.length(), idEnd), afterKey);
                 afterKey = afterKey.substring(0, idEnd + 1) + MAX_CHARACTER;
             }
         }
+    }
+
+    /** Returns the shards of all clusters that have a base in {@code store}. */
+    static List<BackupObjects> listShards(ObjectStore store) throws IOException {
+        return store.listObjects(BASES).stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(ObjectNames::isObjectKey)
+                .map(SHARD_OF_BASE::matcher)
+                .filter(Matcher::matches)
+                .map(key -> new BackupObjects(store, key.group(1), Integer.parseInt(key.group(2))))
+                .distinct()
+                .toList();
     }
 
     static BackupManifest readManifest(ObjectStore store, String baseKey) throws IOException {
@@ -120,11 +137,11 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
         return logs;
     }
 
-    /** Returns the stored size of the checkpoint of {@code base}, which is 0 if it is missing. */
-    long countCheckpointBytes(BaseName base) throws IOException {
-        return store.listObjects(getPartKey(base, ShardExport.Part.CHECKPOINT.getFileName())).stream()
-                .mapToLong(ObjectStore.ObjectSummary::size)
-                .sum();
+    /** Throws unless {@code stores} have the history that a restore of {@code catalog} from the archive at {@code url} verifies. */
+    void checkHistoryExists(ArchivePorts.StoreProvider stores, String url, ArchiveCatalog catalog, long keyCutoffMillis)
+            throws IOException {
+        // The warnings concern pins.
+        new RestoredCatalog(stores, url, clusterId, shard, false, _ -> {}).checkObjectsExist(catalog, keyCutoffMillis);
     }
 
     LogObject readLog(LogName log) throws IOException {
@@ -152,13 +169,17 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
 
     private void deleteObjectsBefore(String prefix, String endKey) throws IOException {
         List<ObjectStore.ObjectSummary> page;
+        String afterKey = "";
         do {
-            page = store.listObjects(prefix, "", PAGE_SIZE);
+            page = store.listObjects(prefix, afterKey, PAGE_SIZE);
             for (ObjectStore.ObjectSummary object : page) {
                 if (object.key().compareTo(endKey) >= 0) {
                     return;
                 }
-                store.deleteObject(object.key());
+                afterKey = object.key();
+                if (ObjectNames.isObjectKey(afterKey)) {
+                    store.deleteObject(afterKey);
+                }
             }
         } while (page.size() == PAGE_SIZE);
     }

@@ -55,8 +55,13 @@ final class BackupScrubber {
         }
 
         private String addKeys(List<ObjectStore.ObjectSummary> page, String afterKey) {
-            page.forEach(object -> pendingKeys.add(object.key()));
-            return page.isEmpty() ? afterKey : page.getLast().key();
+            // A foreign object can sort after all future uploads.
+            List<String> keys = page.stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .filter(ObjectNames::isObjectKey)
+                    .toList();
+            pendingKeys.addAll(keys);
+            return keys.isEmpty() ? afterKey : keys.getLast();
         }
 
         /** Returns the number of verified bytes. */

@@ -1,17 +1,23 @@
 package io.sagaledger.server.backup.continuous;
 
+import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.storage.backup.OmittedHistory;
 import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -20,7 +26,7 @@ import org.apache.commons.io.function.IOFunction;
 /** Stores a base as parts and a manifest, which is written last, and copies it back into the files of a backup directory. */
 final class BaseObjects {
     /** Bounds what a failed request repeats. */
-    private static final long PART_BYTES = 64L << 20;
+    static final long PART_BYTES = 64L << 20;
 
     private BaseObjects() {}
 
@@ -99,6 +105,41 @@ final class BaseObjects {
         }
     }
 
+    /** Returns the manifest of {@code base}, or throws an error that names a missing object. It reads no part. */
+    static BackupManifest checkPartsExist(BackupObjects objects, BaseName base) throws IOException {
+        BackupManifest manifest = BackupObjects.readManifest(objects.store(), objects.getBaseKey(base));
+        List<String> keys = objects.store().listObjects(objects.getPartKey(base, "")).stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+        for (String name : manifest.files().keySet()) {
+            String key = objects.getPartKey(base, name);
+            if (!keys.contains(key)) {
+                throw new ObjectNotFoundException(objects.store().formatUrl(key));
+            }
+        }
+        return manifest;
+    }
+
+    /** Returns the catalog of {@code base}, whose released pages are those that the base omits. */
+    static ArchiveCatalog readCatalog(BackupObjects objects, BaseName base) throws IOException {
+        BackupManifest manifest = checkPartsExist(objects, base);
+        long checkpointBytes = countCheckpointBytes(manifest);
+        try {
+            return OmittedHistory.readCatalog(
+                    new BaseCheckpointFile(objects, base, checkpointBytes),
+                    manifest.countFileBytes() - checkpointBytes,
+                    objects.clusterId(),
+                    objects.shard());
+        } catch (UncheckedIOException error) {
+            throw error.getCause();
+        } catch (MalformedDataException damage) {
+            throw new IOException(
+                    "the checkpoint of archive object %s is damaged: %s"
+                            .formatted(objects.store().formatUrl(objects.getBaseKey(base)), damage.getMessage()),
+                    damage);
+        }
+    }
+
     static long countCheckpointBytes(BackupManifest manifest) {
         return manifest.files().entrySet().stream()
                 .filter(file -> file.getKey().startsWith(ShardExport.Part.CHECKPOINT.getFileName()))
@@ -106,7 +147,7 @@ final class BaseObjects {
                 .sum();
     }
 
-    private static String getPartName(ShardExport.Part part, int index) {
+    static String getPartName(ShardExport.Part part, int index) {
         return part.getFileName() + "-" + index;
     }
 }

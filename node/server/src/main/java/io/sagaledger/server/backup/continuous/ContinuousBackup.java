@@ -14,6 +14,7 @@ import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +55,8 @@ public final class ContinuousBackup implements AutoCloseable {
             ObjectStore store,
             ExecutorService logThreads,
             ExecutorService baseThread,
-            ExecutorService scrubThread) {}
+            ExecutorService scrubThread,
+            ExecutorService historyThread) {}
 
     private record ShardJobs(
             ShardUploader uploader,
@@ -63,14 +64,10 @@ public final class ContinuousBackup implements AutoCloseable {
             BackgroundJob baseJob,
             BackupScrubber scrubber,
             BackgroundJob scrubJob,
-            long startMillis) {
-        /** Counts from the start of the role until this node knows a restorable cut. */
-        long getRecoveryPointMillis() {
-            return uploader.getRecoveryPointMillis() > 0 ? uploader.getRecoveryPointMillis() : startMillis;
-        }
+            BackgroundJob historyJob) {
 
         boolean isIdle() {
-            return logJob.isIdle() && baseJob.isIdle() && scrubJob.isIdle();
+            return logJob.isIdle() && baseJob.isIdle() && scrubJob.isIdle() && historyJob.isIdle();
         }
     }
 
@@ -87,11 +84,16 @@ public final class ContinuousBackup implements AutoCloseable {
     private final LongAdder failureCount = new LongAdder();
     private @Nullable String url;
     private @Nullable Target target;
-    private final Set<Integer> currentShards = ConcurrentHashMap.newKeySet();
+    /** The log time since which this node is the uploader of each shard. */
+    private final Map<Integer, Long> roleStartMillisByShard = new ConcurrentHashMap<>();
+    /** The log time at which this node last stopped using each URL. */
+    private final Map<String, Long> endMillisByUrl = new HashMap<>();
+
+    private volatile Retention retention = Retention.DEFAULT;
     private volatile long nextCutNanos = System.nanoTime();
 
-    /** The time at which {@code url} proved unusable, or 0. */
-    private volatile long refusalMillis;
+    /** Whether {@code url} is set and writable, even if this node cannot open it. */
+    private volatile boolean enabled;
 
     public ContinuousBackup(
             NodeConfig config, NodeThreads threads, ArchivePorts.StoreProvider stores, LongSupplier logClock) {
@@ -118,15 +120,27 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** Starts the work that is due, without blocking. One thread calls it every {@link #POLL_INTERVAL}. */
     public void pollShards(Settings settings, List<ShardStatus> replicas) {
-        Retention retention = settings.retention();
-        selectArchive(retention == null ? null : retention.archiveUrl());
-        Target currentTarget = target;
-        if (currentTarget == null) {
+        retention = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
+        selectArchive(retention.archiveUrl());
+        if (!enabled) {
             return;
         }
         replicas.forEach(status -> refreshRole(status.shard()));
-        currentShards.retainAll(replicas.stream().map(ShardStatus::shard).collect(Collectors.toSet()));
-        Set<Integer> shards = Set.copyOf(currentShards);
+        roleStartMillisByShard
+                .keySet()
+                .retainAll(replicas.stream().map(ShardStatus::shard).collect(Collectors.toSet()));
+        if (target != null) {
+            startJobs(target, Set.copyOf(roleStartMillisByShard.keySet()));
+        }
+        // Other nodes upload these cuts if this one cannot open the archive.
+        if (replicas.stream()
+                .anyMatch(status -> status.shard() == topology.sharding().getControlShard()
+                        && status.ownerSite() == NodeIds.getSite(status.node()))) {
+            advanceCutIfDue();
+        }
+    }
+
+    private void startJobs(Target currentTarget, Set<Integer> shards) {
         // A job that waits for a hung archive stays, so that changes of role cannot queue further jobs.
         jobsByShard
                 .entrySet()
@@ -137,26 +151,22 @@ public final class ContinuousBackup implements AutoCloseable {
             jobs.logJob().startIfIdle();
             if (jobs.uploader().isActive() && !jobs.logJob().isFailing()) {
                 jobs.scrubJob().startIfIdle();
+                jobs.historyJob().startIfIdle();
             }
             if (jobs.uploader().isBaseDue() && !jobs.logJob().isFailing()) {
                 jobs.baseJob().startIfIdle();
             }
         }
-        if (replicas.stream()
-                .anyMatch(status -> status.shard() == topology.sharding().getControlShard()
-                        && status.ownerSite() == NodeIds.getSite(status.node()))) {
-            advanceCutIfDue();
-        }
     }
 
-    /** Updates {@code currentShards} for the next poll. */
+    /** Updates {@code roleStartMillisByShard} for the next poll. */
     private void refreshRole(int shard) {
         threads.workers.get(topology.getWorker(shard)).postTask(host -> {
             BackupSource source = host.findBackupSource(shard);
             if (source != null && source.isUploader()) {
-                currentShards.add(shard);
+                roleStartMillisByShard.putIfAbsent(shard, logClock.getAsLong());
             } else {
-                currentShards.remove(shard);
+                roleStartMillisByShard.remove(shard);
             }
         });
     }
@@ -165,36 +175,54 @@ public final class ContinuousBackup implements AutoCloseable {
         if (Objects.equals(url, newUrl)) {
             return;
         }
+        if (url != null) {
+            endMillisByUrl.put(url, logClock.getAsLong());
+        }
         url = newUrl;
         close();
-        refusalMillis = 0;
+        roleStartMillisByShard.clear();
         jobsByShard.clear();
-        if (newUrl != null && stores.isWritable(newUrl)) {
+        enabled = newUrl != null && stores.isWritable(newUrl);
+        if (newUrl != null && enabled) {
             try {
                 target = new Target(
                         newUrl,
                         stores.getStore(newUrl),
                         createPool("backup-log-", LOG_THREAD_COUNT),
                         createPool("backup-base-", 1),
-                        createPool("backup-scrub-", 1));
+                        createPool("backup-scrub-", 1),
+                        createPool("backup-history-", 1));
             } catch (IOException error) {
-                refusalMillis = logClock.getAsLong();
+
                 failureCount.increment();
-                LOG.error("There is no continuous backup to archive_url={}: {}", newUrl, error.getMessage());
+                LOG.error(
+                        "This node cannot upload the continuous backup to archive_url={}: {}",
+                        newUrl,
+                        error.getMessage());
             }
         }
     }
 
     private ShardJobs createShardJobs(Target archive, int shard) {
         var objects = new BackupObjects(archive.store(), config.cluster().id(), shard);
-        Duration retention = config.archive().backupRetention();
+        Duration backupRetention = config.archive().backupRetention();
+        var history = new BaseHistoryMonitor(
+                objects,
+                base -> objects.checkHistoryExists(
+                        stores,
+                        archive.url(),
+                        BaseObjects.readCatalog(objects, base),
+                        retention.getKeyCutoffMillis(logClock.getAsLong())));
         var uploader = new ShardUploader(
                 objects,
                 new QueuedReplicaAccess(
                         shard, archive.url(), threads.workers.get(topology.getWorker(shard)), threads.consensus),
                 description,
+                history,
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
+        // The catalog of a base from an earlier use of this URL lacks the archives that were used since.
+        uploader.reportLoss(endMillisByUrl.getOrDefault(archive.url(), 0L));
         var scrubber = new BackupScrubber(objects, uploader::reportLoss, scrubbedBytes::add);
         return new ShardJobs(
                 uploader,
@@ -209,15 +237,20 @@ public final class ContinuousBackup implements AutoCloseable {
                         archive.baseThread(),
                         MAX_BASE_RETRY_DELAY,
                         failureCount,
-                        () -> uploader.uploadBase(retention)),
+                        () -> uploader.uploadBase(backupRetention)),
                 scrubber,
                 new BackgroundJob(
                         "scrub of the backup of shard=" + shard,
                         archive.scrubThread(),
                         MAX_BASE_RETRY_DELAY,
                         failureCount,
-                        () -> scrubber.runStep(logClock.getAsLong() - retention.toMillis())),
-                logClock.getAsLong());
+                        () -> scrubber.runStep(logClock.getAsLong() - backupRetention.toMillis())),
+                new BackgroundJob(
+                        "check of the history in the backup of shard=" + shard,
+                        archive.historyThread(),
+                        MAX_BASE_RETRY_DELAY,
+                        failureCount,
+                        uploader::checkHistory));
     }
 
     private void advanceCutIfDue() {
@@ -234,14 +267,17 @@ public final class ContinuousBackup implements AutoCloseable {
         }
     }
 
-    /** Returns the highest age of an uploaded shard's newest restorable cut, or 0 without an archive. */
+    /** Returns the highest age of an uploaded shard's newest restorable cut, which is infinite if one has no known cut, or 0 without an archive. */
     public double getAgeSeconds() {
         long nowMillis = logClock.getAsLong();
-        return currentShards.stream()
-                        .flatMap(shard -> Stream.ofNullable(jobsByShard.get(shard)))
-                        .mapToLong(jobs -> nowMillis - jobs.getRecoveryPointMillis())
-                        .reduce(refusalMillis == 0 ? 0 : nowMillis - refusalMillis, Math::max)
-                / 1000.0;
+        return roleStartMillisByShard.entrySet().stream()
+                .filter(_ -> enabled)
+                .mapToDouble(role -> {
+                    ShardJobs jobs = jobsByShard.get(role.getKey());
+                    return ShardUploader.computeAgeSeconds(
+                            jobs == null ? null : jobs.uploader(), role.getValue(), nowMillis);
+                })
+                .reduce(0, Math::max);
     }
 
     public long getUploadedBytes() {
@@ -269,6 +305,7 @@ public final class ContinuousBackup implements AutoCloseable {
             target.logThreads().shutdownNow();
             target.baseThread().shutdownNow();
             target.scrubThread().shutdownNow();
+            target.historyThread().shutdownNow();
             target = null;
         }
     }

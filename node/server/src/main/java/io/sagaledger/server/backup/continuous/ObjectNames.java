@@ -11,6 +11,10 @@ import java.util.stream.Stream;
 final class ObjectNames {
     private static final Pattern NAME = Pattern.compile("[0-9]{1,18}(-[0-9]{1,18})*");
 
+    private static final Pattern OBJECT_KEY =
+            Pattern.compile("backup/(bases/%1$s%2$s|parts/%1$s%2$s\\.(checkpoint|history)-[0-9]+|logs/%1$s[0-9-]+/%2$s)"
+                    .formatted("[^/]+/shard-[0-9]+/", "[0-9]{1,18}(-[0-9]{1,18}){4}"));
+
     private ObjectNames() {}
 
     static String formatNumbers(long timeMillis, long index, long... others) {
@@ -25,6 +29,11 @@ final class ObjectNames {
                 .map(name ->
                         Stream.of(name.split("-")).mapToLong(Long::parseLong).toArray())
                 .filter(numbers -> numbers.length == expectedCount);
+    }
+
+    /** Returns whether {@code key} names a base, a part of one, or a log object. */
+    static boolean isObjectKey(String key) {
+        return OBJECT_KEY.matcher(key).matches();
     }
 
     /** Returns the first number of the name of a base or log object. */

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,10 +66,17 @@ final class ShardCatalog {
         return null;
     }
 
-    /** Downloads the base of {@code chain}. If that fails, it tries the preceding bases for as long as their logs reach {@code cutNumber}. */
     DownloadedBase downloadBase(LogChain chain, long cutNumber, Path directory) throws IOException {
+        return readUsableBase(
+                chain,
+                cutNumber,
+                usable -> new DownloadedBase(usable, BaseObjects.downloadBase(objects, usable.base(), directory)));
+    }
+
+    /** Applies {@code reader} to {@code chain}. If that fails, it tries the preceding bases for as long as their logs reach {@code cutNumber}. */
+    <T> T readUsableBase(LogChain chain, long cutNumber, IOFunction<LogChain, T> reader) throws IOException {
         try {
-            return new DownloadedBase(chain, BaseObjects.downloadBase(objects, chain.base(), directory));
+            return reader.apply(chain);
         } catch (IOException error) {
             int index = bases.indexOf(chain.base()) - 1;
             if (index < 0 || bases.get(index).timeline() != chain.base().timeline()) {
@@ -79,7 +87,7 @@ final class ShardCatalog {
                 throw error;
             }
             LOG.warn("Using an earlier base of shard={}, because {}", objects.shard(), error.getMessage());
-            return downloadBase(earlier.chain(), cutNumber, directory);
+            return readUsableBase(earlier.chain(), cutNumber, reader);
         }
     }
 

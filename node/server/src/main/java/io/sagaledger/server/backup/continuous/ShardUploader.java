@@ -2,10 +2,12 @@ package io.sagaledger.server.backup.continuous;
 
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.cut.BackupPosition;
+import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * a former uploader that still uploads causes only duplicates.
  *
  * <p>One thread at a time calls {@link #uploadLog}, and another one {@link #uploadBase}, so that a large base does not delay the log.
+ * A third one calls {@link #checkHistory}, which can wait for a former archive.
  */
 final class ShardUploader {
     /** Well below the log that consensus retains after a checkpoint. */
@@ -39,6 +42,9 @@ final class ShardUploader {
     /** How soon objects that vanish from the archive, as on a volume that was not mounted, are replaced. */
     static final Duration LISTING_INTERVAL = Duration.ofMinutes(10);
 
+    /** Two polls and a listing. */
+    static final Duration MAX_TAKEOVER_DURATION = Duration.ofSeconds(4);
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardUploader.class);
 
     /** The end of the gap-free log in the archive. The thread of the bases uses only its final and volatile fields. */
@@ -47,6 +53,10 @@ final class ShardUploader {
         final AtomicLong logBytes = new AtomicLong();
         volatile @Nullable BaseName base;
         volatile long checkpointBytes;
+        /** Equals {@code base} if the newest cut needs a lost object. */
+        volatile @Nullable BaseName lostBase;
+        /** Whether no log is uploaded before a base, because a restore would combine it with an outdated configuration. */
+        boolean awaitsConfiguration;
 
         @Nullable
         String lastKey;
@@ -55,7 +65,8 @@ final class ShardUploader {
         long lastIndex;
         long cutNumber;
         long cutTimeMillis;
-
+        /** The time of the newest cut that the archive had when the chain was listed, or 0. */
+        long listedCutMillis;
         /** Whether a cut has followed a base of this chain. */
         boolean restorable;
 
@@ -70,6 +81,7 @@ final class ShardUploader {
     private final BackupObjects objects;
     private final ReplicaAccess replica;
     private final BackupManifest description;
+    private final BaseHistoryMonitor history;
     private final long minCutIntervalMillis;
     private final LongConsumer onBytesUploaded;
     private volatile @Nullable ChainEnd chainEnd;
@@ -87,18 +99,36 @@ final class ShardUploader {
             BackupObjects objects,
             ReplicaAccess replica,
             BackupManifest description,
+            BaseHistoryMonitor history,
             Duration minCutInterval,
             LongConsumer onBytesUploaded) {
         this.objects = objects;
         this.replica = replica;
         this.description = description;
+        this.history = history;
         this.minCutIntervalMillis = minCutInterval.toMillis();
         this.onBytesUploaded = onBytesUploaded;
     }
 
-    /** Returns the log time of the newest cut that this uploader has made restorable, or 0. */
+    /** Returns the log time of the newest cut that this uploader knows to be restorable, or 0. */
     long getRecoveryPointMillis() {
         return recoveryPointMillis;
+    }
+
+    /**
+     * Returns the age of the recovery point. Without one it is infinite, because the last cut of a former uploader can have any age.
+     * Only while a new uploader may still be listing the archive does it count from {@code roleStartMillis}.
+     *
+     * @param uploader null if the node has none for a shard that it must upload
+     */
+    static double computeAgeSeconds(@Nullable ShardUploader uploader, long roleStartMillis, long nowMillis) {
+        long cutMillis = uploader == null ? 0 : uploader.recoveryPointMillis;
+        if (cutMillis > 0) {
+            return (nowMillis - cutMillis) / 1000.0;
+        }
+        boolean listing = nowMillis - roleStartMillis < MAX_TAKEOVER_DURATION.toMillis()
+                && (uploader == null || uploader.chainEnd == null);
+        return listing ? (nowMillis - roleStartMillis) / 1000.0 : Double.POSITIVE_INFINITY;
     }
 
     /** Returns whether the last {@link #uploadLog} was allowed to use the archive. */
@@ -110,17 +140,25 @@ final class ShardUploader {
     void uploadLog() throws IOException {
         BackupPosition position = replica.findUploaderPosition();
         latestPosition = position;
+        ChainEnd end = chainEnd;
         if (position == null) {
+            if (end != null) {
+                // Objects can disappear with the access to the archive.
+                end.listingMillis = 0;
+            }
             return;
         }
-        ChainEnd end = chainEnd;
-        if (end == null || end.timeline != position.timeline()) {
+        if (end == null || end.timeline != position.timeline() || (end.awaitsConfiguration && end.base != null)) {
             end = findChainEnd(position);
+            recoveryPointMillis = Math.max(recoveryPointMillis, end.listedCutMillis);
         } else if (end.base != null
                 && position.applied().timeMillis() - end.listingMillis >= LISTING_INTERVAL.toMillis()) {
             end = verifyChain(end, position);
         }
         chainEnd = end;
+        if (end.awaitsConfiguration) {
+            return;
+        }
         boolean cutDue = position.cutNumber() > end.cutNumber
                 && position.applied().timeMillis() - end.cutTimeMillis >= minCutIntervalMillis;
         while (end.lastIndex < position.applied().index()
@@ -144,10 +182,32 @@ final class ShardUploader {
             }
             uploadEntries(end, entries, position);
         }
+        updateRecoveryPoint(end, position.applied().timeMillis());
+    }
+
+    private void updateRecoveryPoint(ChainEnd end, long nowMillis) {
         BaseName base = end.base;
-        if (base != null && (end.restorable || base.cutNumber() < end.cutNumber)) {
+        if (base == null) {
+            return;
+        }
+        boolean lost = history.isLost(base) || (base.timeMillis() <= lossMillis.get() && lossMillis.get() < nowMillis);
+        end.lostBase = lost ? base : null;
+        if (lost) {
+            end.restorable = false;
+            recoveryPointMillis = 0;
+        } else if (history.isVerified(base, nowMillis) && (end.restorable || base.cutNumber() < end.cutNumber)) {
             end.restorable = true;
             recoveryPointMillis = Math.max(recoveryPointMillis, end.cutTimeMillis);
+        }
+    }
+
+    /** Checks the history that the newest base omits, if that is due. Cuts count as restorable only after that. */
+    void checkHistory() throws IOException {
+        ChainEnd end = chainEnd;
+        BackupPosition position = latestPosition;
+        BaseName base = end == null ? null : end.base;
+        if (base != null && position != null) {
+            history.checkIfDue(base, position.applied().timeMillis());
         }
     }
 
@@ -156,12 +216,19 @@ final class ShardUploader {
     }
 
     private ChainEnd verifyChain(ChainEnd expected, BackupPosition position) throws IOException {
+        BaseName expectedBase = Objects.requireNonNull(expected.base);
         ChainEnd listed = findChainEnd(position);
-        if (listed.base != null && listed.lastIndex >= expected.lastIndex) {
+        BaseName listedBase = listed.base;
+        boolean complete = listedBase != null && listed.lastIndex >= expected.lastIndex;
+        if (complete && expectedBase.equals(listedBase)) {
             expected.listingMillis = listed.listingMillis;
             return expected;
         }
-        LOG.warn("The archive has lost backup objects of shard={}, which are replaced", objects.shard());
+        // A former uploader can have added a base.
+        if (!listed.awaitsConfiguration && (!complete || !objects.listBases().contains(expectedBase))) {
+            LOG.warn("The archive has lost backup objects of shard={}, which are replaced", objects.shard());
+        }
+        recoveryPointMillis = listed.listedCutMillis;
         return listed;
     }
 
@@ -170,19 +237,54 @@ final class ShardUploader {
         List<BaseName> bases = objects.listBases().stream()
                 .filter(base -> base.timeline() == position.timeline())
                 .toList();
-        long checkpointBytes = bases.isEmpty() ? 0 : objects.countCheckpointBytes(bases.getLast());
-        if (checkpointBytes == 0) {
+        BackupManifest manifest = bases.isEmpty() ? null : findManifest(bases.getLast());
+        if (manifest == null) {
             return startChain(position);
         }
         LogChain chain = LogChain.listChain(objects, bases.getLast(), Long.MAX_VALUE);
+        long cutMillis = chain.findLastCutMillis() > 0 || bases.size() == 1
+                ? chain.findLastCutMillis()
+                : LogChain.listChain(objects, bases.get(bases.size() - 2), Long.MAX_VALUE)
+                        .findLastCutMillis();
+        if (isConfigurationOutdated(manifest)) {
+            ChainEnd emptyChain = startChain(position);
+            emptyChain.awaitsConfiguration = true;
+            emptyChain.listedCutMillis = cutMillis;
+            return emptyChain;
+        }
         var end = new ChainEnd(position, chain.getLastIndex(), chain.getCutNumber(Long.MAX_VALUE));
         end.base = chain.base();
-        recoveryPointMillis = chain.findLastCutMillis();
-        end.checkpointBytes = checkpointBytes;
+        end.listedCutMillis = cutMillis;
+        end.checkpointBytes = BaseObjects.countCheckpointBytes(manifest);
         end.lastKey =
                 chain.logs().isEmpty() ? null : objects.getLogKey(chain.logs().getLast());
         end.logBytes.set(chain.logs().stream().mapToLong(LogName::sizeBytes).sum());
         return end;
+    }
+
+    /** Returns null if the store answers, and an object of {@code base} is missing or unreadable. */
+    private @Nullable BackupManifest findManifest(BaseName base) throws IOException {
+        try {
+            return BaseObjects.checkPartsExist(objects, base);
+        } catch (IOException _) {
+            // In an outage the listing throws. A second attempt excludes the failure of one request.
+            objects.listBases();
+        }
+        try {
+            return BaseObjects.checkPartsExist(objects, base);
+        } catch (IOException error) {
+            LOG.warn(
+                    "The backup of shard={} continues with a new base, because {}",
+                    objects.shard(),
+                    error.getMessage());
+            return null;
+        }
+    }
+
+    /** A restore takes the configuration from the base of the control shard. The comparison is of text, because parsing changes the types of numbers. */
+    private boolean isConfigurationOutdated(BackupManifest manifest) {
+        return objects.shard() == new Sharding(description.shardCount()).getControlShard()
+                && !String.valueOf(manifest.configuration()).equals(String.valueOf(description.configuration()));
     }
 
     private void uploadEntries(ChainEnd end, List<LogEntry> entries, BackupPosition position) throws IOException {
@@ -224,8 +326,8 @@ final class ShardUploader {
         }
         BaseName base = end.base;
         return base == null
-                || (base.timeMillis() <= lossMillis.get()
-                        && lossMillis.get() < position.applied().timeMillis())
+                || (base.equals(end.lostBase)
+                        && history.mayReplace(base, position.applied().timeMillis()))
                 || end.logBytes.get()
                         >= MIN_LOG_BYTES_PER_BASE
                                 + LOG_BYTES_PER_BASE_BYTE * (end.checkpointBytes + position.unarchivedBytes())

@@ -3,8 +3,11 @@ package io.sagaledger.server.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.KeyRing;
+import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.server.backup.BackupManifest;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,9 @@ class ShardUploaderTest {
     private final FakeReplica first = replicas.getFirst();
     private final List<ShardUploader> uploaders = new ArrayList<>();
     private ObjectStore store;
+    private ObjectNode configuration = JsonNodeFactory.instance.objectNode();
+    /** Whether the history of a base of the first shard is missing. */
+    private Predicate<BaseName> lacksHistory = _ -> false;
 
     @BeforeEach
     void uploadFirstBases() throws IOException {
@@ -212,6 +219,131 @@ class ShardUploaderTest {
 
         assertThat(first.exportCount).isEqualTo(2);
         assertThat(findCutNumber(null)).isEqualTo(4);
+    }
+
+    @Test
+    void replacesABaseWhoseHistoryPartIsLost() throws IOException {
+        uploadCut(1);
+        store.deleteObject(listKeys("parts").getLast());
+        replicas.forEach(replica -> replica.advanceTime(ShardUploader.LISTING_INTERVAL));
+
+        uploadCut(2);
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isZero();
+        Instant time = uploadCut(3);
+
+        ArchivedCut.findCut(store, null, null).downloadBases(directory);
+        assertThat(directory.resolve("shard-0.history")).hasContent(" 3");
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+    }
+
+    @Test
+    void reportsNoCutUntilABaseHasItsArchivedHistory() throws IOException {
+        uploadCut(1);
+        lacksHistory = _ -> true;
+        first.advanceTime(BaseHistoryMonitor.CHECK_INTERVAL);
+        int cutNumber = 2;
+        uploadCut(cutNumber++);
+        while (cutNumber <= 60) {
+            uploadCut(cutNumber++);
+            assertThat(uploaders.getFirst().getRecoveryPointMillis()).isZero();
+        }
+        assertThat(first.exportCount).isBetween(2, 8);
+
+        long repairMillis = first.getEntries().getLast().timeMillis();
+        lacksHistory = base -> base.timeMillis() <= repairMillis;
+        first.advanceTime(Duration.ofMinutes(1));
+        uploadCut(cutNumber++);
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isZero();
+        uploadCut(cutNumber);
+
+        assertThat(uploaders.getFirst().getRecoveryPointMillis())
+                .isEqualTo(first.getEntries().getLast().timeMillis());
+    }
+
+    @Test
+    void hasAnInfiniteAgeAfterATakeoverDuringAnOutage() throws IOException {
+        long cutMillis = uploadCut(1).toEpochMilli();
+        replaceUploaders("source");
+        long startMillis = cutMillis + 60_000;
+        long nowMillis = startMillis + 5_000;
+
+        runOutage(2);
+        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), startMillis, nowMillis))
+                .isInfinite();
+
+        uploadShards();
+        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), startMillis, nowMillis))
+                .isEqualTo(64);
+    }
+
+    @Test
+    void reportsTheLastCutOfThePreviousBaseAfterTakeover() throws IOException {
+        replicas.forEach(replica -> replica.advanceTime(ShardUploader.MAX_BASE_AGE));
+        Instant time = uploadCut(1);
+        assertThat(first.exportCount).isEqualTo(2);
+        replaceUploaders("source");
+
+        uploadShards();
+
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+    }
+
+    @Test
+    void combinesNoLaterCutWithAnOutdatedConfiguration() throws IOException {
+        Instant timeBeforeChange = uploadCut(1);
+        ObjectNode oldConfiguration = configuration;
+        configuration =
+                configuration.objectNode().put("approval_hosts", "loopback").put("backup_days", 3L);
+        replaceUploaders("source");
+
+        uploadCut(2);
+        assertThat(findCutNumber(null)).isEqualTo(1);
+        uploadCut(3);
+        replaceUploaders("source");
+        uploadCut(4);
+
+        assertThat(findCutNumber(null)).isEqualTo(4);
+        assertThat(readConfiguration(null)).hasToString(configuration.toString());
+        assertThat(readConfiguration(timeBeforeChange)).isEqualTo(oldConfiguration);
+        assertThat(replicas).map(replica -> replica.exportCount).containsExactly(1, 2);
+    }
+
+    private ObjectNode readConfiguration(Instant time) throws IOException {
+        return ArchivedCut.findCut(store, null, time)
+                .downloadBases(directory)
+                .getLast()
+                .manifest()
+                .configuration();
+    }
+
+    @Test
+    void deletesNoForeignObject() throws IOException {
+        List<String> kinds = List.of("bases", "parts", "logs");
+        for (String kind : kinds) {
+            store.putObject("backup/" + kind + "/source/shard-0/0-notes.txt", new byte[1]);
+        }
+        String firstBaseKey = listKeys("bases").getLast();
+
+        for (int cutNumber = 1; cutNumber <= 5; cutNumber++) {
+            replicas.forEach(replica -> replica.advanceTime(ShardUploader.MAX_BASE_AGE));
+            uploadCut(cutNumber);
+        }
+
+        assertThat(listKeys("bases")).doesNotContain(firstBaseKey);
+        assertThat(kinds)
+                .allSatisfy(kind -> assertThat(listKeys(kind).getFirst()).endsWith("0-notes.txt"));
+    }
+
+    @Test
+    void scrubFollowsUploadsThatSortBeforeAForeignObject() throws IOException {
+        store.putObject("backup/logs/source/shard-0/README", new byte[1]);
+        BackupScrubber scrubber = createScrubber();
+        countLossesAfterSteps(scrubber, BackupScrubber.STEPS_PER_LISTING + 5);
+        uploadCut(1);
+        store.putObject(listKeys("logs").getFirst(), new byte[100]);
+
+        assertThat(countLossesAfterSteps(scrubber, 2 * BackupScrubber.STEPS_PER_LISTING))
+                .isOne();
     }
 
     @Test
@@ -407,13 +539,20 @@ class ShardUploaderTest {
     }
 
     private void replaceUploaders(String clusterId) {
-        var description = new BackupManifest(BackupManifest.FORMAT_VERSION, clusterId, "0", 1, "", null, Map.of());
+        var description =
+                new BackupManifest(BackupManifest.FORMAT_VERSION, clusterId, "0", 1, "", configuration, Map.of());
         uploaders.clear();
         for (int shard = 0; shard < replicas.size(); shard++) {
+            var objects = new BackupObjects(store, clusterId, shard);
             uploaders.add(new ShardUploader(
-                    new BackupObjects(store, clusterId, shard),
+                    objects,
                     replicas.get(shard),
                     description,
+                    new BaseHistoryMonitor(objects, base -> {
+                        if (objects.shard() == 0 && lacksHistory.test(base)) {
+                            throw new ObjectNotFoundException("history");
+                        }
+                    }),
                     Duration.ZERO,
                     _ -> {}));
         }
@@ -434,6 +573,12 @@ class ShardUploaderTest {
         for (ShardUploader uploader : uploaders) {
             uploader.uploadLog();
             uploader.uploadBase(RETENTION);
+            try {
+                uploader.checkHistory();
+            } catch (ObjectNotFoundException error) {
+                assertThat(error).hasMessageContaining("history is missing");
+            }
+            uploader.uploadLog();
         }
     }
 

@@ -1,0 +1,17 @@
+# F38: The age of the backup reset at a restart
+
+It was found by a model acting as an independent tester. After a restart during an archive outage, `backup_age_seconds` counted from 0 again. A change of the uploader had the same effect.
+
+## Cause
+
+An uploader that knew no cut counted from the start of its role.
+
+## Fix
+
+Such an uploader reports `+Inf`, except for the first 4 s, in which it normally lists the archive. If no cut follows the newest base yet, it reports the last one of the previous base.
+
+The cost is that the metric is `+Inf` before an archive's first cut, and too high after a takeover during an outage. A node cannot know the cuts that another one uploaded.
+
+## Test
+
+`ShardUploaderTest.hasAnInfiniteAgeAfterATakeoverDuringAnOutage` and `reportsTheLastCutOfThePreviousBaseAfterTakeover`.
