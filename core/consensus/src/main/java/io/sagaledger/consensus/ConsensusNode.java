@@ -29,7 +29,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private final LeadershipBalancer balancer;
 
     /** Groups that are no longer in {@code replicas}, and whose records stay in the WAL until {@link #removeGroup}. */
-    private final Set<Integer> fencedGroups = new HashSet<>();
+    private final Set<Integer> stoppedGroups = new HashSet<>();
 
     private Consumer<FencedReplica> fenceHandler = _ -> {};
     private long commitRecordNanos;
@@ -55,6 +55,11 @@ public final class ConsensusNode implements ConsensusCommands {
     /** Returns the members of each group that the replayed WAL holds. Valid before {@link #startGroups}. */
     public Map<Integer, int[]> getReplayedMembers() {
         return replay.getMembers();
+    }
+
+    /** Returns what the replayed WAL holds of {@code group}, or null if it has no entry. Valid before {@link #startGroups}. */
+    public @Nullable RemovedReplica describeReplayedReplica(int group) {
+        return replay.describeReplica(group);
     }
 
     /** Starts {@code groups}. Replayed groups that are not listed are removed. */
@@ -196,7 +201,7 @@ public final class ConsensusNode implements ConsensusCommands {
             RaftReplica replica = iterator.next();
             if (replica.getState().generations.isFenced()) {
                 iterator.remove();
-                fencedGroups.add(replica.getState().group);
+                stoppedGroups.add(replica.getState().group);
                 fenceHandler.accept(replica.stopFencedReplica());
             }
         }
@@ -213,6 +218,9 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     private void releaseWalPrefix() {
+        if (!stoppedGroups.isEmpty()) {
+            return;
+        }
         walReleaseNeeded = false;
         List<HardState> states = new ArrayList<>();
         List<CommitRecord> commits = new ArrayList<>();
@@ -244,9 +252,20 @@ public final class ConsensusNode implements ConsensusCommands {
         node.links.onMembershipChanged(replicas.values());
     }
 
+    /** Stops the local replica of {@code group}, and keeps its WAL records until {@link #removeGroup}. Returns null if it has no entry. */
+    public @Nullable RemovedReplica stopGroup(int group) {
+        RaftReplica replica = replicas.remove(group);
+        if (replica == null) {
+            return null;
+        }
+        RaftState state = replica.getState();
+        stoppedGroups.add(group);
+        return RemovedReplica.create(state.generations.takeCommitRecord(), state.log, state.getCheckpointIndex());
+    }
+
     /** Deletes the local replica of {@code group}. Later commands for the group are ignored. */
     public void removeGroup(int group) {
-        if (replicas.remove(group) != null || fencedGroups.remove(group)) {
+        if (replicas.remove(group) != null || stoppedGroups.remove(group)) {
             node.wal.appendGroupRemoval(group);
             node.links.onMembershipChanged(replicas.values());
             walReleaseNeeded = true;

@@ -13,6 +13,10 @@ import java.util.List;
 public record FencedReplica(int group, long generation, long committedIndex, List<LogEntry> entries) {
     /** Encodes {@code committedIndex} and the entries, for the file that preserves them. */
     public ByteWriter encodeLog() {
+        return encodeLog(committedIndex, entries);
+    }
+
+    static ByteWriter encodeLog(long committedIndex, List<LogEntry> entries) {
         var writer = new ByteWriter();
         writer.writeVarLong(committedIndex);
         writer.writeList(entries, (entry, target) -> {

@@ -44,6 +44,9 @@ final class GenerationTracker {
     void observeLineage(Lineage received) {
         if (received.getGeneration() > lineage.getGeneration()) {
             checkEntry(received, getCommittedId());
+            if (received.mayHaveLostTail(log.getLastId())) {
+                fencingGeneration = received.getGeneration();
+            }
             if (!isFenced()) {
                 lineage = received;
             }
@@ -69,10 +72,23 @@ final class GenerationTracker {
         EntryId committed = getCommittedId();
         if (Generations.startsGeneration(committed.term(), state.getTerm())
                 && (contradictsLog(slice.previous(), committed)
+                        || mayReplaceLostTail(slice)
                         || slice.entries().stream().anyMatch(entry -> contradictsLog(EntryId.of(entry), committed)))) {
             fencingGeneration = state.getTerm();
         }
         return !isFenced();
+    }
+
+    private boolean mayReplaceLostTail(LogSlice slice) {
+        EntryId previous = slice.previous();
+        for (LogEntry entry : slice.entries()) {
+            if (Generations.startsGeneration(previous.term(), entry.term())
+                    && new Lineage.Fork(entry.term(), previous).mayHaveLostTail(log.getLastId())) {
+                return true;
+            }
+            previous = EntryId.of(entry);
+        }
+        return false;
     }
 
     private boolean contradictsLog(EntryId id, EntryId committed) {
@@ -100,8 +116,7 @@ final class GenerationTracker {
     }
 
     FencedReplica createFencedReplica() {
-        long afterIndex = Math.clamp(state.getCheckpointIndex(), log.getBaseIndex(), log.getLastIndex());
-        List<LogEntry> entries = log.getSlice(afterIndex, Long.MAX_VALUE).entries();
+        List<LogEntry> entries = log.listEntriesAfter(state.getCheckpointIndex());
         return new FencedReplica(
                 state.group, fencingGeneration, getCommittedId().index(), entries);
     }

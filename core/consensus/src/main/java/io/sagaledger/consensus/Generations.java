@@ -8,6 +8,9 @@ public final class Generations {
     /** Far more than the elections that can fail in a row. A false detection would only cost a check of the channels. */
     private static final long MIN_TERM_JUMP = 10_000;
 
+    /** A recovery's first term is in the lower half of a block of this size, or in the upper half if it was forced. Elections add a few. */
+    private static final long TERM_BLOCK_SIZE = 128;
+
     private Generations() {}
 
     /** Returns whether an entry of {@code term} that follows one of {@code previousTerm} starts a generation, whose id is {@code term}. */
@@ -18,5 +21,16 @@ public final class Generations {
     /** Uses the wall time, so that two recoveries that know nothing of each other choose different terms, and the later one prevails. */
     public static long selectFirstTerm(long currentTerm, long wallMillis) {
         return Math.max(currentTerm + 2 * MIN_TERM_JUMP, wallMillis);
+    }
+
+    /** Like {@link #selectFirstTerm}, and records in the term whether the recovery is {@code forced}. */
+    static long selectRecoveryTerm(long currentTerm, long wallMillis, boolean forced) {
+        long blockStart = Math.ceilDiv(selectFirstTerm(currentTerm, wallMillis), TERM_BLOCK_SIZE) * TERM_BLOCK_SIZE;
+        return blockStart + (forced ? TERM_BLOCK_SIZE / 2 : 0);
+    }
+
+    /** Returns whether {@code generation} may lack committed entries without any rollback. The result is arbitrary for one that 0.3.0 started. */
+    static boolean isForced(long generation) {
+        return generation % TERM_BLOCK_SIZE >= TERM_BLOCK_SIZE / 2;
     }
 }

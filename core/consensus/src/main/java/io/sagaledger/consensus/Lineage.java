@@ -15,6 +15,11 @@ record Lineage(List<Fork> forks) {
             return new Fork(Fields.readCounter(reader), EntryId.readFrom(reader));
         }
 
+        /** Returns whether a log that ends with {@code last} can have acknowledged entries that were lost, whatever it knows of commits. */
+        boolean mayHaveLostTail(EntryId last) {
+            return Generations.isForced(generation) && last.term() < generation && !base.isAtLeast(last);
+        }
+
         void writeTo(ByteWriter writer) {
             writer.writeVarLong(generation);
             base.writeTo(writer);
@@ -47,5 +52,13 @@ record Lineage(List<Fork> forks) {
             }
         }
         return false;
+    }
+
+    /** Applies {@link Fork#mayHaveLostTail} to the generation that follows {@code last}. */
+    boolean mayHaveLostTail(EntryId last) {
+        return forks.stream()
+                .filter(fork -> last.term() < fork.generation())
+                .limit(1)
+                .anyMatch(fork -> fork.mayHaveLostTail(last));
     }
 }

@@ -146,4 +146,10 @@ final class RaftLog {
         slots.subList(0, Math.toIntExact(index - base.index())).clear();
         base = newBase;
     }
+
+    /** Returns the entries in memory that follow {@code index}. */
+    List<LogEntry> listEntriesAfter(long index) {
+        return getSlice(Math.clamp(index, getBaseIndex(), getLastIndex()), Long.MAX_VALUE)
+                .entries();
+    }
 }

@@ -168,12 +168,22 @@ final class Recovery {
             return;
         }
         if (quorum != RecoveryQuorum.COMPLETE) {
+            boolean mayLoseEntries = quorum == RecoveryQuorum.INSUFFICIENT || isForcedGenerationPending();
             state.setTermAndVote(
-                    Generations.selectFirstTerm(state.getTerm(), node.clusterClock.getWallMillis()), NodeIds.NONE);
+                    Generations.selectRecoveryTerm(state.getTerm(), node.clusterClock.getWallMillis(), mayLoseEntries),
+                    NodeIds.NONE);
         }
         targetProven = quorum == RecoveryQuorum.COMPLETE;
         selectSource();
         enterPhase(Phase.FETCH);
+    }
+
+    /** Returns whether the term is that of a forced recovery whose generation has not committed, so that this recovery replaces it. */
+    private boolean isForcedGenerationPending() {
+        long knownTerm = Math.max(
+                state.generations.getCommittedId().term(),
+                state.generations.getLineage().getGeneration());
+        return Generations.startsGeneration(knownTerm, state.getTerm()) && Generations.isForced(state.getTerm());
     }
 
     /** Returns whether a majority with its disks knows of no newer generation, whose first term is on three disks. */
@@ -251,6 +261,7 @@ final class Recovery {
 
     void onFetchReply(Message.FetchReply reply) {
         if (reply.nonce() != nonce) {
+            appendLateSlice(reply.slice());
             return;
         }
         if (!reply.last().isAtLeast(target)) {
@@ -273,5 +284,19 @@ final class Recovery {
                 ? slice.previous()
                 : EntryId.of(slice.entries().getLast());
         enterPhase(Phase.FETCH);
+    }
+
+    /**
+     * A large entry on a slow link makes its source count as failed before it arrives, and would do so at each attempt. A slice that only
+     * continues the log replaces nothing, so any peer may supply it.
+     */
+    private void appendLateSlice(LogSlice slice) {
+        if (phase != Phase.SYNC
+                && !slice.entries().isEmpty()
+                && slice.previous().equals(state.log.getLastId())
+                && state.generations.checkSlice(slice)) {
+            state.appendSlice(slice);
+            fetchCursor = state.log.getLastId();
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds each group's log and hard state from the WAL, and reconciles them with the group's checkpoint. */
 final class WalReplay {
@@ -62,6 +63,14 @@ final class WalReplay {
 
     CommitRecord getCommitRecord(int group) {
         return commitRecords.getOrDefault(group, CommitRecord.createInitial(group));
+    }
+
+    @Nullable
+    RemovedReplica describeReplica(int group) {
+        HardState stored = hardStates.get(group);
+        return stored == null
+                ? null
+                : RemovedReplica.create(getCommitRecord(group), getLog(group), stored.checkpointIndex());
     }
 
     Map<Integer, int[]> getMembers() {

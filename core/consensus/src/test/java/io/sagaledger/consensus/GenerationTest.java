@@ -3,6 +3,7 @@ package io.sagaledger.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -284,5 +285,25 @@ class GenerationTest {
 
         cluster.runUntil(() -> !members.getFirst().statuses.isEmpty()
                 && !members.getFirst().statuses.get(0).recovering());
+    }
+
+    /** The absent sites crash before they record the commit. With a short delay, they return before the generation has committed. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 5_000})
+    void fencesReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, 1);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        members.subList(0, 2).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        forceRecoveryWithout(2, 0, 1);
+        cluster.runFor(returnDelayMillis);
+
+        cluster.healNetwork();
+        checkProgress();
+
+        List<LogEntry> keptEntries =
+                new ArrayList<>(members.getFirst().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE));
+        members.getFirst().fencedReplicas.forEach(fenced -> keptEntries.addAll(fenced.entries()));
+        assertThat(keptEntries).map(EntryId::of).contains(EntryId.of(acknowledged));
     }
 }

@@ -44,6 +44,7 @@ public final class PlacementAgent {
     private final PlacementEnvironment environment;
     private final ClusterMapFile file;
     private final ReplicaSet replicas;
+    private final RemovedShardCleaner cleaner;
     private final ControlClient control;
     private final MoveDriver moves;
     private final FailureDetector failures;
@@ -64,8 +65,9 @@ public final class PlacementAgent {
         file = new ClusterMapFile(fileSystem);
         map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
         revision = MapRevision.of(map);
-        replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
+        cleaner = new RemovedShardCleaner(storage, control, environment);
+        replicas = new ReplicaSet(node, storage, cleaner, environment, this::getMap);
         failures = new FailureDetector(node);
         moves = new MoveDriver(node, control, failures);
         meter = new FootprintMeter(node, storage, control, environment);
@@ -157,6 +159,7 @@ public final class PlacementAgent {
         sendGossip(peers.get(gossipIndex));
         moves.advanceMoves(map, this::adoptMap);
         rereplication.onTick(map);
+        cleaner.onTick();
     }
 
     private void sendGossip(int peer) {

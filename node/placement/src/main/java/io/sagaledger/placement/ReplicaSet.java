@@ -5,6 +5,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.GroupSpec;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.consensus.RemovedReplica;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.storage.NodeStorage;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ final class ReplicaSet {
 
     private final int node;
     private final NodeStorage storage;
+    private final RemovedShardCleaner cleaner;
     private final PlacementEnvironment environment;
     private final Supplier<ClusterMap> currentMap;
     private final Set<Integer> openShards = ConcurrentHashMap.newKeySet();
@@ -36,9 +39,15 @@ final class ReplicaSet {
 
     private final Queue<GroupSpec> unstartedGroups = new ConcurrentLinkedQueue<>();
 
-    ReplicaSet(int node, NodeStorage storage, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
+    ReplicaSet(
+            int node,
+            NodeStorage storage,
+            RemovedShardCleaner cleaner,
+            PlacementEnvironment environment,
+            Supplier<ClusterMap> currentMap) {
         this.node = node;
         this.storage = storage;
+        this.cleaner = cleaner;
         this.environment = environment;
         this.currentMap = currentMap;
     }
@@ -57,7 +66,7 @@ final class ReplicaSet {
                 if (map.retainsReplica(shard, node) && replayedShards.contains(shard)) {
                     unstartedGroups.add(openReplica(shard, _ -> {}));
                 } else {
-                    storage.deleteShard(shard);
+                    cleaner.removeShard(shard, consensus.describeReplayedReplica(shard));
                 }
             }
         }
@@ -135,23 +144,21 @@ final class ReplicaSet {
     /** Removes each part after its producer, so that nothing queued for this replica reaches a later one. */
     private void closeReplica(int shard) {
         closingShards.add(shard);
-        Consumer<ShardHost> removeStateMachine = host -> {
-            host.removeReplica(shard);
-            environment.postToAgent(() -> deleteFiles(shard));
-        };
-        Consumer<ConsensusNode> removeGroup = consensus -> {
-            consensus.removeGroup(shard);
-            postToWorker(shard, removeStateMachine);
+        Consumer<ConsensusNode> stopGroup = consensus -> {
+            RemovedReplica replica = consensus.stopGroup(shard);
+            postToWorker(shard, host -> {
+                host.removeReplica(shard);
+                environment.postToAgent(() -> removeFiles(shard, replica));
+            });
         };
         // An addition reaches consensus through the worker, and its removal must not overtake it.
-        postToWorker(shard, _ -> environment.postToConsensus(removeGroup));
+        postToWorker(shard, _ -> environment.postToConsensus(stopGroup));
     }
 
-    private void deleteFiles(int shard) {
+    private void removeFiles(int shard, @Nullable RemovedReplica replica) {
         try {
-            storage.deleteShard(shard);
-            LOG.info("Deleted the replica of shard={}", shard);
-            finishClosing(shard);
+            cleaner.removeShard(shard, replica);
+            removeGroup(shard);
         } catch (IOException exception) {
             environment.onStorageFailed(exception);
         }
@@ -179,13 +186,17 @@ final class ReplicaSet {
                     replica.generation(),
                     replica.committedIndex(),
                     storage.setShardAside(replica));
-            environment.postToConsensus(consensus -> {
-                consensus.removeGroup(shard);
-                environment.postToAgent(() -> finishClosing(shard));
-            });
+            removeGroup(shard);
         } catch (IOException exception) {
             environment.onStorageFailed(exception);
         }
+    }
+
+    private void removeGroup(int shard) {
+        environment.postToConsensus(consensus -> {
+            consensus.removeGroup(shard);
+            environment.postToAgent(() -> finishClosing(shard));
+        });
     }
 
     private void finishClosing(int shard) {

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.ShardStatus;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** The statuses of those replicas of {@code shard} that answered. */
@@ -66,6 +67,14 @@ record ShardHealth(int shard, List<ShardStatus> replicas) {
         int siteMask = (1 << NodeIds.getSite(first.node())) | (1 << NodeIds.getSite(second.node()));
         return first.node() != second.node()
                 && (first.servingSiteMask() & second.servingSiteMask() & siteMask) == siteMask;
+    }
+
+    /** Returns the highest epoch among the replicas that serve. */
+    OptionalLong findServingEpoch() {
+        return replicas.stream()
+                .filter(ShardHealth::isHealthy)
+                .mapToLong(ShardStatus::epoch)
+                .max();
     }
 
     boolean isHealthyOn(int node) {

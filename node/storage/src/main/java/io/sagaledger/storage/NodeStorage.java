@@ -1,8 +1,10 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.consensus.RemovedReplica;
 import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.archive.ArchiveMetrics;
@@ -35,6 +37,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The data directory of one node. Thread-safe, except that the WAL writer belongs to one thread. */
@@ -45,10 +48,16 @@ public final class NodeStorage implements Closeable {
         void acceptRecord(long position, byte[] record);
     }
 
+    /** The {@code directory} of {@link #removeShard}. See {@link RemovedReplica} for {@code knownTerm}. */
+    public record RemovedShard(String directory, int shard, long knownTerm) {}
+
     private static final String SHARD_PREFIX = "shard-";
     private static final String SET_ASIDE_PREFIX = "set-aside-";
     private static final String SET_ASIDE_LOG_FILE = "log";
     private static final Pattern SHARD_DIRECTORY = Pattern.compile(SHARD_PREFIX + "[0-9]{1,9}");
+    private static final String REMOVED_PREFIX = "removed-";
+    private static final Pattern REMOVED_DIRECTORY =
+            Pattern.compile(REMOVED_PREFIX + SHARD_PREFIX + "([0-9]{1,9})-([0-9]{1,18})-[0-9]+");
     private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY = Set.of(LocalFileSystem.LOCK_FILE, "lost+found");
     private static final long STORE_TIMER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -192,11 +201,13 @@ public final class NodeStorage implements Closeable {
     /** Closes the shard's store, drops its pending callbacks and deletes its files. It may be opened again at once. */
     public void deleteShard(int shard) throws IOException {
         closeShard(shard);
-        if (!listShards().contains(shard)) {
-            return;
+        if (listShards().contains(shard)) {
+            deleteDirectory(getShardPath(shard));
         }
+    }
+
+    private void deleteDirectory(String path) throws IOException {
         StorageFileSystem fileSystem = ports.fileSystem();
-        String path = getShardPath(shard);
         // Without the checkpoint, the next start discards whatever files a crash leaves behind.
         fileSystem.deleteIfExists(path + "/" + CheckpointFiles.FILE_NAME);
         fileSystem.syncDirectory(path);
@@ -209,21 +220,54 @@ public final class NodeStorage implements Closeable {
 
     /** Like {@link #deleteShard}, but keeps the files and the log of {@code replica} in a directory, whose name it returns. */
     public String setShardAside(FencedReplica replica) throws IOException {
-        closeShard(replica.group());
-        StorageFileSystem fileSystem = ports.fileSystem();
-        String path = getShardPath(replica.group());
-        new ChecksummedFile(fileSystem, path + "/" + SET_ASIDE_LOG_FILE).replaceContent(replica.encodeLog());
-        fileSystem.syncDirectory(path);
+        return renameShard(replica.group(), replica.encodeLog(), SET_ASIDE_PREFIX, replica.generation());
+    }
 
-        String prefix = "%s%s-%d-".formatted(SET_ASIDE_PREFIX, path, replica.generation());
-        List<String> usedNames = listSetAsideDirectories();
+    /** Like {@link #setShardAside}, but the directory awaits {@link #deleteRemovedShard} or {@link #setRemovedShardAside}. */
+    public RemovedShard removeShard(RemovedReplica replica) throws IOException {
+        return new RemovedShard(
+                renameShard(replica.group(), replica.encodeLog(), REMOVED_PREFIX, replica.knownTerm()),
+                replica.group(),
+                replica.knownTerm());
+    }
+
+    public List<RemovedShard> listRemovedShards() throws IOException {
+        return ports.fileSystem().listDirectory("").stream()
+                .map(REMOVED_DIRECTORY::matcher)
+                .filter(Matcher::matches)
+                .map(name ->
+                        new RemovedShard(name.group(), Integer.parseInt(name.group(1)), Long.parseLong(name.group(2))))
+                .toList();
+    }
+
+    public void deleteRemovedShard(RemovedShard removed) throws IOException {
+        deleteDirectory(removed.directory());
+    }
+
+    /** Returns the new name of the directory. */
+    public String setRemovedShardAside(RemovedShard removed, long epoch) throws IOException {
+        return renameDirectory(removed.directory(), SET_ASIDE_PREFIX, removed.shard(), epoch);
+    }
+
+    private String renameShard(int shard, ByteWriter log, String prefix, long term) throws IOException {
+        closeShard(shard);
+        String path = getShardPath(shard);
+        new ChecksummedFile(ports.fileSystem(), path + "/" + SET_ASIDE_LOG_FILE).replaceContent(log);
+        ports.fileSystem().syncDirectory(path);
+        return renameDirectory(path, prefix, shard, term);
+    }
+
+    private String renameDirectory(String path, String prefix, int shard, long term) throws IOException {
+        StorageFileSystem fileSystem = ports.fileSystem();
+        String namePrefix = prefix + getShardPath(shard) + "-" + term + "-";
+        List<String> usedNames = fileSystem.listDirectory("");
         int copyNumber = 1;
-        while (usedNames.contains(prefix + copyNumber)) {
+        while (usedNames.contains(namePrefix + copyNumber)) {
             copyNumber++;
         }
-        fileSystem.renameFile(path, prefix + copyNumber);
+        fileSystem.renameFile(path, namePrefix + copyNumber);
         fileSystem.syncDirectory("");
-        return prefix + copyNumber;
+        return namePrefix + copyNumber;
     }
 
     /** Returns the directories of {@link #setShardAside} that the operator has not removed. */

@@ -11,6 +11,7 @@ import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Nanos;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,7 +39,7 @@ class RereplicationScenarioTest {
 
     @ParameterizedTest
     @EnumSource
-    void replacesSilentNodeAndKeepsEveryWriteWhenItReturns(Outage outage) {
+    void replacesSilentNodeAndKeepsEveryWriteWhenItReturns(Outage outage) throws IOException {
         try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
             long payer = scenario.createAccount(0);
             long payee = scenario.createAccount(6);
@@ -61,6 +62,8 @@ class RereplicationScenarioTest {
 
             assertThat(listShards(scenario, "s1n1")).isEmpty();
             assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - 15);
+            scenario.runFor(5 * Nanos.SECOND);
+            assertThat(lost.getDisk().mount(() -> true).listDirectory("")).noneMatch(name -> name.contains("shard-0"));
         }
     }
 
@@ -268,5 +271,30 @@ class RereplicationScenarioTest {
 
     private static ClusterMap getMap(Scenario scenario) {
         return scenario.getNode("s5n1").findProcess().getClusterMap();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void setsAsideReplacedReplicasThatMissedAForcedRecovery(boolean crashesAfterStoringTheMap) {
+        Scenario scenario = createScenario(Scenario.TWO_NODES_PER_SITE);
+        long payer = scenario.createAccount(0);
+        long payee = scenario.createAccount(0);
+        Runnable reconnect = scenario.isolateNodes("s3n1", "s4n1");
+        scenario.executeTransfer("s1n1", scenario.createTransfer(payer, payee, 10));
+        scenario.forceRecoveryWithout(reconnect, "s1n1", "s2n1");
+        waitUntilReplaced(scenario, "s1n1");
+
+        SimulatedNode returning = scenario.getNode("s1n1");
+        returning.startProcess();
+        scenario.runUntil(() -> returning.findProcess() != null, Scenario.TIMEOUT_NANOS);
+        runUntilMap(scenario, "s1n1", map -> map.listShards(returning.getId()).isEmpty());
+        if (crashesAfterStoringTheMap) {
+            returning.crashProcess();
+            returning.startProcess();
+        }
+        scenario.runFor(5 * Nanos.SECOND);
+
+        assertThat(returning.findProcess().listSetAsideDirectories())
+                .anyMatch(name -> name.startsWith("set-aside-shard-0-"));
     }
 }
