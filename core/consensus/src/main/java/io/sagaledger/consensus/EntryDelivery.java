@@ -20,6 +20,9 @@ final class EntryDelivery {
     private boolean snapshotPending;
     private long snapshotEndNanos;
 
+    /** A bit for each site that has been asked since the last installed snapshot. */
+    private int requestedSiteMask;
+
     EntryDelivery(RaftState state, LogPosition checkpoint) {
         this.state = state;
         this.node = state.node;
@@ -72,16 +75,31 @@ final class EntryDelivery {
                 : appliedAgeMillis;
     }
 
-    void requestSnapshot(int sourceSite) {
+    void requestSnapshot(int preferredSite) {
         if (!snapshotPending
-                && state.members.isConnected(sourceSite)
+                && state.members.isConnected(preferredSite)
                 && node.time.hasElapsed(snapshotEndNanos, SNAPSHOT_RETRY_NANOS)) {
+            int sourceSite = selectSource(preferredSite);
+            requestedSiteMask |= 1 << sourceSite;
             snapshotPending = true;
             node.listener.onSnapshotNeeded(state.group, state.members.getNodeId(sourceSite));
         }
     }
 
+    /** The peers take turns after a failure, because a connected one can be unable to read its files. */
+    private int selectSource(int preferredSite) {
+        for (int offset = 0; offset < SITE_COUNT; offset++) {
+            int site = (preferredSite + offset) % SITE_COUNT;
+            if ((requestedSiteMask & (1 << site)) == 0 && state.members.isConnected(site)) {
+                return site;
+            }
+        }
+        requestedSiteMask = 0;
+        return preferredSite;
+    }
+
     void onSnapshotInstalled(LogPosition checkpoint) {
+        requestedSiteMask = 0;
         delivered = EntryId.of(checkpoint);
         appliedIndex = checkpoint.index();
         endSnapshotRequest();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with intact, old and empty disks. {@link SafetyChecker} fails any run that loses a committed entry. */
@@ -201,5 +202,41 @@ class RecoveryTest {
         // Log time continues from a checkpoint that is ahead of the clocks.
         assertThat(delivered.timeMillis() - checkpoint.timeMillis())
                 .isBetween(restored.nowMillis / 2, restored.nowMillis);
+    }
+
+    /** A link of 62 B/ms carries 0.5 Mbit/s. The largest entry takes longer than a link may be silent. */
+    @ParameterizedTest
+    @CsvSource({"2000,1000", "262144,8"})
+    void copiesTheLogOverASlowLink(int payloadBytes, int entryCount) {
+        cluster.usesDefaultConfig = true;
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        TestNode rebooted = members.getLast();
+        rebooted.crashProcess();
+        cluster.payloadBytes = payloadBytes;
+        cluster.commitEntries(0, entryCount);
+        cluster.runFor(1_000);
+        cluster.dataBytesPerMillisecond = 62;
+
+        rebooted.restartWithDisk(rebooted.disk, DiskState.UNVERIFIED);
+        cluster.runFor(2L * payloadBytes * entryCount / 62);
+
+        assertThat(isRecovering(rebooted.id)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsSnapshotFromAnotherPeerAfterItsSourceFails(boolean losesDisk) {
+        TestNode follower = members.getLast();
+        follower.crashProcess();
+        cluster.commitEntries(0, 300);
+        cluster.runFor(1_000);
+        members.subList(0, 4).forEach(node -> node.writeCheckpoint(0));
+        // These peers stay connected, and their snapshots fail.
+        members.subList(0, 2).forEach(node -> node.disk.checkpoints.clear());
+
+        follower.restartWithDisk(
+                losesDisk ? new TestDisk() : follower.disk, losesDisk ? DiskState.LOST : DiskState.INTACT);
+
+        checkProgress();
     }
 }

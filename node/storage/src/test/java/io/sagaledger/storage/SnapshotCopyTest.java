@@ -63,6 +63,28 @@ class SnapshotCopyTest {
         receiver.verifyHistory();
     }
 
+    /** At 0.5 Mbit/s one chunk of the default size takes over 4 s. */
+    @Test
+    void copiesEachChunkOnceOverASlowLink() throws IOException {
+        cluster = new TestCluster(1, 3);
+        for (TestNode node : cluster.nodes) {
+            node.sizes = StorageSizes.DEFAULT;
+            node.restartProcess();
+        }
+        source = new TestReplica(cluster.nodes.get(0));
+        receiver = new TestReplica(cluster.nodes.get(1));
+        source.applyEntries(10_000);
+        source.writeCheckpoint();
+        long fileBytes = source.node.disk.getTotalBytes(TestNode.SHARD_PATH);
+        assertThat(source.node.store.getNextOffset()).isGreaterThan(3L * StorageSizes.DEFAULT.copyChunkBytes());
+        cluster.nanosPerByte = 16_000;
+
+        assertThat(receiver.installSnapshot(0)).isTrue();
+
+        receiver.verifyHistory();
+        assertThat(cluster.sentBytes).isLessThan(fileBytes * 11 / 10);
+    }
+
     @Test
     void copiesOnlyMissingHistory() {
         receiver.applyEntries(900);

@@ -29,6 +29,10 @@ final class TestCluster {
     final List<TestNode> nodes = new ArrayList<>();
     double lossProbability;
     double duplicationProbability;
+
+    /** The transmission time per byte of each node's link. Unless it is 0, frames arrive in order. */
+    long nanosPerByte;
+
     long sentBytes;
     long nowNanos;
 
@@ -37,6 +41,7 @@ final class TestCluster {
 
     private final Map<ByteBuffer, Long> timesByContent = new HashMap<>();
 
+    private final Map<Integer, Long> linkBusyUntilNanosByNode = new HashMap<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos));
 
     TestCluster(long seed, int nodeCount) throws IOException {
@@ -69,11 +74,21 @@ final class TestCluster {
         sentBytes += frame.length;
         do {
             if (random.nextDouble() >= lossProbability) {
-                long arrivalNanos = nowNanos + random.nextInt(NETWORK_DELAY_NANOS, 2 * NETWORK_DELAY_NANOS);
+                long arrivalNanos = computeArrivalNanos(sourceNode, frame.length);
                 events.add(new Event(
                         arrivalNanos, () -> nodes.get(destinationNode).storage.onFrame(sourceNode, frame)));
             }
         } while (random.nextDouble() < duplicationProbability);
+    }
+
+    private long computeArrivalNanos(int sourceNode, int frameBytes) {
+        if (nanosPerByte == 0) {
+            return nowNanos + random.nextInt(NETWORK_DELAY_NANOS, 2 * NETWORK_DELAY_NANOS);
+        }
+        long endNanos =
+                Math.max(nowNanos, linkBusyUntilNanosByNode.getOrDefault(sourceNode, 0L)) + frameBytes * nanosPerByte;
+        linkBusyUntilNanosByNode.put(sourceNode, endNanos);
+        return endNanos + NETWORK_DELAY_NANOS;
     }
 
     /** Runs all tasks and frames, but no timers. */

@@ -7,8 +7,11 @@ import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.history.Pages;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -17,10 +20,20 @@ import java.util.function.LongSupplier;
 /**
  * Runs the downloads of a node. The receiver requests every chunk, so one window and one rate limit cover all of them, and a
  * source keeps no download state that a restart of either side could invalidate. Thread-safe.
+ *
+ * <p>A source replies in the order of the requests, so a request is repeated only once a later one has been answered. A repetition
+ * after a timeout would queue a second copy on a slow link. A silent source gets a probe instead, whose reply is small.
  */
 final class Downloader {
     private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MAX_SENDS_PER_SOURCE = 8;
+
+    /** A source has failed after this time without a reply, plus the time that its next reply takes on a slow link. */
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** 0.25 Mbit/s, or half of the slowest supported link. */
+    private static final long MAX_NANOS_PER_BYTE = 32_000;
+
     private static final double MAX_BURST_SECONDS = 0.025;
     private static final double NANOS_PER_SECOND = 1e9;
 
@@ -46,12 +59,28 @@ final class Downloader {
     private static final class PendingRequest {
         final Progress progress;
         final SnapshotCopyMessage.Request message;
-        long timerStartNanos;
+        long sendNanos;
         int sendCount;
+
+        /** The lowest id of a request that was created after the latest send of this one. */
+        long nextRequestId;
 
         PendingRequest(Progress progress, SnapshotCopyMessage.Request message) {
             this.progress = progress;
             this.message = message;
+        }
+    }
+
+    /** What one peer has answered. */
+    private static final class Source {
+        long answeredRequestId;
+        long replyNanos;
+        long probeNanos;
+
+        Source(long answeredRequestId, long nowNanos) {
+            this.answeredRequestId = answeredRequestId;
+            this.replyNanos = nowNanos;
+            this.probeNanos = nowNanos;
         }
     }
 
@@ -66,6 +95,8 @@ final class Downloader {
 
     /** In the order of their first send. */
     private final SequencedMap<Long, PendingRequest> requestsById = new LinkedHashMap<>();
+
+    private final Map<Integer, Source> sourcesByNode = new HashMap<>();
 
     private long nextRequestId;
     private long windowUsedBytes;
@@ -95,16 +126,17 @@ final class Downloader {
         }
     }
 
-    synchronized void onData(SnapshotCopyMessage.Data data) {
+    synchronized void onData(int sourceNode, SnapshotCopyMessage.Data data) {
+        recordReply(sourceNode, data.requestId());
         PendingRequest request = requestsById.get(data.requestId());
         if (request == null || !hasExpectedLength(request.message, data)) {
             return;
         }
-        restartTimersAfter(request);
         requestsById.remove(data.requestId());
         Progress progress = request.progress;
         progress.unansweredCount--;
         progress.consecutiveFailureCount = 0;
+        listRequests(progress).forEach(other -> other.sendCount = 1);
         Download download = progress.download;
         download.scope()
                 .submitTask(
@@ -116,6 +148,7 @@ final class Downloader {
     }
 
     synchronized void onUnavailable(int sourceNode, long requestId) {
+        recordReply(sourceNode, requestId);
         PendingRequest request = requestsById.get(requestId);
         if (request != null && request.progress.getSourceNode() == sourceNode) {
             switchSource(request.progress);
@@ -129,14 +162,9 @@ final class Downloader {
     synchronized void runTimers() {
         long nowNanos = monotonicNanos.getAsLong();
         for (PendingRequest request : List.copyOf(requestsById.values())) {
-            if (nowNanos - request.timerStartNanos < RETRY_TIMEOUT_NANOS
-                    || !requestsById.containsKey(request.message.requestId())) {
-                continue;
-            }
-            if (request.sendCount < MAX_SENDS_PER_SOURCE) {
-                sendRequest(request);
-            } else {
-                switchSource(request.progress);
+            if (nowNanos - request.sendNanos >= RETRY_TIMEOUT_NANOS
+                    && requestsById.containsKey(request.message.requestId())) {
+                checkOverdueRequest(request, nowNanos);
             }
         }
         requestChunks();
@@ -147,17 +175,50 @@ final class Downloader {
                 || data.content().getRemaining() == request.length();
     }
 
-    /** Later replies from the same source were queued behind this one. Repeating them would congest a slow link further. */
-    private void restartTimersAfter(PendingRequest answered) {
-        long nowNanos = monotonicNanos.getAsLong();
-        for (PendingRequest request : requestsById.sequencedValues().reversed()) {
-            if (request.equals(answered)) {
-                return;
+    private void checkOverdueRequest(PendingRequest request, long nowNanos) {
+        int sourceNode = request.progress.getSourceNode();
+        Source source = getSource(sourceNode);
+        long silenceNanos = Math.min(nowNanos - request.sendNanos, nowNanos - source.replyNanos);
+        if (source.answeredRequestId - request.nextRequestId >= 0) {
+            if (request.sendCount < MAX_SENDS_PER_SOURCE) {
+                sendRequest(request);
+            } else {
+                switchSource(request.progress);
             }
-            if (request.progress.getSourceNode() == answered.progress.getSourceNode()) {
-                request.timerStartNanos = nowNanos;
+        } else if (silenceNanos >= SILENCE_TIMEOUT_NANOS
+                && silenceNanos >= SILENCE_TIMEOUT_NANOS + findMaxRequestLength(sourceNode) * MAX_NANOS_PER_BYTE) {
+            switchSource(request.progress);
+        } else if (nowNanos - source.replyNanos >= RETRY_TIMEOUT_NANOS
+                && nowNanos - source.probeNanos >= RETRY_TIMEOUT_NANOS) {
+            source.probeNanos = nowNanos;
+            var resource = new Resource(request.message.resource().shard(), Resource.Kind.STATE, 0);
+            sender.sendFrame(
+                    sourceNode, new SnapshotCopyMessage.Request(nextRequestId++, resource, 0, 1).encodeFrame());
+        }
+    }
+
+    private int findMaxRequestLength(int sourceNode) {
+        return requestsById.values().stream()
+                .filter(request -> request.progress.getSourceNode() == sourceNode)
+                .mapToInt(request -> request.message.length())
+                .max()
+                .orElse(0);
+    }
+
+    /** Counts the replies to probes and to abandoned requests too, because they occupy the same link. */
+    private void recordReply(int sourceNode, long requestId) {
+        Source source = sourcesByNode.get(sourceNode);
+        if (source != null) {
+            source.replyNanos = monotonicNanos.getAsLong();
+            if (Long.compareUnsigned(requestId - source.answeredRequestId, nextRequestId - source.answeredRequestId)
+                    < 0) {
+                source.answeredRequestId = requestId;
             }
         }
+    }
+
+    private Source getSource(int sourceNode) {
+        return Objects.requireNonNull(sourcesByNode.get(sourceNode));
     }
 
     private synchronized void releaseWindow(int length) {
@@ -202,7 +263,10 @@ final class Downloader {
 
     private void sendRequest(PendingRequest request) {
         request.sendCount++;
-        request.timerStartNanos = monotonicNanos.getAsLong();
+        request.sendNanos = monotonicNanos.getAsLong();
+        request.nextRequestId = nextRequestId;
+        sourcesByNode.computeIfAbsent(
+                request.progress.getSourceNode(), _ -> new Source(nextRequestId - 1, request.sendNanos));
         sender.sendFrame(request.progress.getSourceNode(), request.message.encodeFrame());
     }
 

@@ -61,7 +61,7 @@ public final class SnapshotCopyService {
         }
         switch (message) {
             case SnapshotCopyMessage.Request request -> queueRequest(sourceNode, request);
-            case SnapshotCopyMessage.Data data -> downloader.onData(data);
+            case SnapshotCopyMessage.Data data -> downloader.onData(sourceNode, data);
             case SnapshotCopyMessage.Unavailable(long requestId) -> downloader.onUnavailable(sourceNode, requestId);
         }
     }
