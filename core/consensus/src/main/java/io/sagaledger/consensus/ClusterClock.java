@@ -4,6 +4,7 @@ import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The source of log time, as an offset from the local monotonic clock. It is the wall time on which a majority of all five sites
@@ -25,6 +26,12 @@ final class ClusterClock {
     /** The published time runs at the full rate between updates. Continuing from an entry with that lead would cancel the slew. */
     private static final long MAX_PUBLISHED_LEAD_MILLIS = 20;
 
+    /** Clocks within this distance agree. */
+    private static final long MAX_SKEW_MILLIS = 2_000;
+
+    /** If the log is ahead, the only clock that is not behind it may be fast. Following it forgets keys up to this much early. */
+    private static final long MAX_SINGLE_CLOCK_STEP_MILLIS = 15 * 60_000;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
@@ -32,6 +39,9 @@ final class ClusterClock {
     private final long[] sampleNanos = new long[SITE_COUNT];
     private long wallOffsetMillis;
     private boolean hasMajoritySample;
+
+    /** Whether three clocks have agreed since this process started. */
+    private boolean wallOffsetConfirmed;
     /** The log time from which the clock continues if the wall time is behind it, and when it was observed. */
     private long anchorLogMillis;
 
@@ -101,11 +111,32 @@ final class ClusterClock {
             long upperBound = offsets[QUORUM_SIZE - 1];
             wallOffsetMillis = hasMajoritySample ? Math.clamp(wallOffsetMillis, lowerBound, upperBound) : lowerBound;
             hasMajoritySample = true;
+            wallOffsetConfirmed |= IntStream.rangeClosed(0, count - QUORUM_SIZE)
+                    .anyMatch(index -> offsets[index + QUORUM_SIZE - 1] - offsets[index] <= MAX_SKEW_MILLIS);
+            if (!wallOffsetConfirmed) {
+                wallOffsetMillis =
+                        Math.max(wallOffsetMillis, skipSlowClocks(lowerBound, offsets[count - 2], offsets[count - 1]));
+            }
         }
         long newOffsetMillis = computeOffsetMillis();
         if (Math.abs(newOffsetMillis - offsetMillis) >= MIN_CHANGE_MILLIS) {
             publishOffset(newOffsetMillis);
         }
+    }
+
+    /**
+     * Returns the lowest of the three highest samples that is not behind a time which the log has reached. Only that proves a clock slow:
+     * one slow clock and two fast ones give the same samples, and log time cannot go back after a wrong step.
+     */
+    private long skipSlowClocks(long lowOffsetMillis, long middleOffsetMillis, long highOffsetMillis) {
+        long minOffsetMillis = getSlewedLogMillis() - time.getClockMillis() - MAX_SKEW_MILLIS;
+        if (lowOffsetMillis >= minOffsetMillis) {
+            return lowOffsetMillis;
+        }
+        if (middleOffsetMillis >= minOffsetMillis) {
+            return middleOffsetMillis;
+        }
+        return highOffsetMillis - minOffsetMillis <= MAX_SINGLE_CLOCK_STEP_MILLIS ? highOffsetMillis : lowOffsetMillis;
     }
 
     private long computeOffsetMillis() {

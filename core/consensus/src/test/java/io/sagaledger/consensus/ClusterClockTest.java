@@ -2,11 +2,14 @@ package io.sagaledger.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ClusterClockTest {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -46,6 +49,36 @@ class ClusterClockTest {
         cluster.getMemberNodes(0).subList(0, 3).forEach(TestNode::startProcess);
 
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+    }
+
+    /** Stops all sites for {@code outageMillis}, and starts three, of which {@code slowCount} have {@code errorMillis}. */
+    private static TestCluster restartWithSlowClocks(int slowCount, long errorMillis, long outageMillis) {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        cluster.commitEntries(0, 1);
+        members.forEach(TestNode::crashProcess);
+        cluster.runFor(outageMillis);
+        members.subList(0, slowCount).forEach(node -> node.wallClockErrorMillis = errorMillis);
+        members.subList(0, 3).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        return cluster;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void ignoresClocksThatAreBehindTheLogWhenOnlyThreeSitesRestart(int slowCount) {
+        TestCluster cluster = restartWithSlowClocks(slowCount, -HOUR_MILLIS, 60_000);
+
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+        assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(-HOUR_MILLIS, within(500L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "F12", withExceptions = MultipleFailuresError.class)
+    void ignoresAClockThatIsSlowByLessThanTheOutageWhenOnlyThreeSitesRestart() {
+        long leadMillis = commitAndMeasureLead(restartWithSlowClocks(1, -40_000, 60_000));
+
+        assertAll(() -> assertThat(leadMillis).isBetween(-500L, 500L));
     }
 
     @Test
