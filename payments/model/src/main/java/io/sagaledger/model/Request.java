@@ -11,6 +11,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ public interface Request extends MachineRequest {
     @Override
     default int getMinFeatureLevel() {
         return getSpec().minFeatureLevel();
+    }
+
+    /** Daily usage is that of the log's UTC day. */
+    @Override
+    default long getMinLogTimeMillis(long nowMillis) {
+        return nowMillis - Math.floorMod(nowMillis, TimeUnit.DAYS.toMillis(1));
     }
 
     @Override

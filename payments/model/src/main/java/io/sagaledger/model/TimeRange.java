@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record TimeRange(long fromMillis, long toMillis) {
     public static final TimeRange ALL = new TimeRange(0, Long.MAX_VALUE);
 
+    /** A range that has ended by the client's clock may end slightly later by the cluster's. */
+    private static final long MAX_CLIENT_CLOCK_LEAD_MILLIS = 2_000;
+
     private static final int MAX_YEAR = 9_999;
     private static final int NANOS_PER_MILLI = 1_000_000;
 
@@ -43,6 +46,11 @@ public record TimeRange(long fromMillis, long toMillis) {
         } catch (DateTimeParseException _) {
             return null;
         }
+    }
+
+    /** Returns the log time from which no record can be added to this range, or 0 if the range is still open at {@code nowMillis}. */
+    public long getMinLogTimeMillis(long nowMillis) {
+        return toMillis <= nowMillis + MAX_CLIENT_CLOCK_LEAD_MILLIS ? toMillis : 0;
     }
 
     public void writeTo(ByteWriter writer) {

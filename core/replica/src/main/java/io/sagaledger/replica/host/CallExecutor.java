@@ -13,6 +13,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
+import io.sagaledger.replica.result.LogTimeQueue;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
@@ -30,6 +31,7 @@ final class CallExecutor {
     private final ResultResolver results;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
+    private final LogTimeQueue timedReads;
     private final CutParticipant cuts;
     private final ChannelInspector inspector;
 
@@ -41,6 +43,7 @@ final class CallExecutor {
             ResultResolver results,
             WriteForwarder writes,
             ReadBarrierQueue reads,
+            LogTimeQueue timedReads,
             CutParticipant cuts,
             ChannelInspector inspector) {
         this.protocol = protocol;
@@ -50,6 +53,7 @@ final class CallExecutor {
         this.results = results;
         this.writes = writes;
         this.reads = reads;
+        this.timedReads = timedReads;
         this.cuts = cuts;
         this.inspector = inspector;
     }
@@ -101,15 +105,14 @@ final class CallExecutor {
     }
 
     private void executeConfirmedRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
-        reads.add(
-                read,
-                () -> results.resolveReadResult(
-                        principal.participantId(), machine.get().executeRead(principal, read), callback),
-                callback);
+        Runnable execution = () -> results.resolveReadResult(
+                principal.participantId(), machine.get().executeRead(principal, read), callback);
+        reads.add(read, () -> timedReads.add(read, execution, callback), callback);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
     private void executeLocalRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+        timedReads.advanceLogFor(read);
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {
             results.resolveReadResult(principal.participantId(), result, callback);

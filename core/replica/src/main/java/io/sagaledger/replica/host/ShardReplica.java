@@ -43,6 +43,7 @@ import io.sagaledger.replica.ownership.Ownership;
 import io.sagaledger.replica.ownership.UploadDelegation;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.reconciliation.ReconciliationDriver;
+import io.sagaledger.replica.result.LogTimeQueue;
 import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
@@ -74,6 +75,7 @@ final class ShardReplica implements ReplicaView {
     private final OutcomeWaiters waiters;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
+    private final LogTimeQueue timedReads;
     private final CutParticipant cuts;
     private final CallExecutor calls;
     private final Ownership ownership;
@@ -114,6 +116,7 @@ final class ShardReplica implements ReplicaView {
                 store, waiters, () -> state.getChannels().getSuspensions().captureGenerations(shard));
         reads = new ReadBarrierQueue(context, shard, this::getMachine);
         writes = new WriteForwarder(context, this, this::getMachine, results, reads, this::admitWrite);
+        timedReads = new LogTimeQueue(context, this, this::getState, this::addFence);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(
                 context.getProtocol(),
@@ -123,6 +126,7 @@ final class ShardReplica implements ReplicaView {
                 results,
                 writes,
                 reads,
+                timedReads,
                 cuts,
                 new ChannelInspector(this, this::getState, router, results, this::addChannelControl));
         reconciliation =
@@ -237,6 +241,10 @@ final class ShardReplica implements ReplicaView {
         ownership.admitWrite(forwarded);
     }
 
+    private void addFence(int originNode, ForwardFence fence) {
+        ownership.addFence(originNode, fence);
+    }
+
     private void addCut(long cutNumber) {
         ownership.addCut(cutNumber);
     }
@@ -297,6 +305,7 @@ final class ShardReplica implements ReplicaView {
             writes.recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
         }
         publishSettings();
+        timedReads.onEntryApplied();
 
         checkpointer.onEntryApplied(entry);
         hashes.onEntryApplied(previous, state);
@@ -321,6 +330,7 @@ final class ShardReplica implements ReplicaView {
         serving = false;
         writes.expireWrites(Long.MAX_VALUE);
         reads.expireReads(Long.MAX_VALUE);
+        timedReads.expireReads(Long.MAX_VALUE);
         cuts.expireCuts(Long.MAX_VALUE);
         waiters.interruptAll();
     }
@@ -420,6 +430,7 @@ final class ShardReplica implements ReplicaView {
         serving = serving || canStartServing();
 
         writes.onTick();
+        timedReads.onTick();
         cuts.onTick();
         if (serving) {
             sender.onTick();
@@ -438,6 +449,7 @@ final class ShardReplica implements ReplicaView {
     void expireCalls() {
         writes.expireWrites(context.getNowNanos());
         reads.expireReads(context.getNowNanos());
+        timedReads.expireReads(context.getNowNanos());
         cuts.expireCuts(context.getNowNanos());
         backupSource.expireRegistration();
         waiters.expireWaiters();

@@ -23,6 +23,11 @@ public interface MachineRequest {
         return true;
     }
 
+    /** Returns the time that the log must have reached for a confirmed read at the cluster time {@code nowMillis}. It exceeds that by a few seconds at most. */
+    default long getMinLogTimeMillis(long nowMillis) {
+        return 0;
+    }
+
     /** Returns the shard that executes this request, which may not exist if the client named it. */
     int getShard(Sharding sharding);
 

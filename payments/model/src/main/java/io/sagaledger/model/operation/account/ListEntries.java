@@ -78,6 +78,11 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
     }
 
     @Override
+    public long getMinLogTimeMillis(long nowMillis) {
+        return range.getMinLogTimeMillis(nowMillis);
+    }
+
+    @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
     }

@@ -147,6 +147,11 @@ public record ExportHistory(
     }
 
     @Override
+    public long getMinLogTimeMillis(long nowMillis) {
+        return range.getMinLogTimeMillis(nowMillis);
+    }
+
+    @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
     }

@@ -37,6 +37,9 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> TransferReadCall.readTransfer(parseFields(fields), call))));
 
+    /** Keys expire in log time. A shorter delay would cost an idle shard an entry for nearly every lookup. */
+    public static final long MAX_EXPIRY_DELAY_MILLIS = 10_000;
+
     public FindTransfer(long account, String key, boolean confirmed) {
         this(account, PackedKey.of(key), confirmed, false);
     }
@@ -57,6 +60,11 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
     @Override
     public Field getAccountField() {
         return Field.PAYER;
+    }
+
+    @Override
+    public long getMinLogTimeMillis(long nowMillis) {
+        return nowMillis - MAX_EXPIRY_DELAY_MILLIS;
     }
 
     @Override

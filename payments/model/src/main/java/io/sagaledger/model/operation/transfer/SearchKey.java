@@ -97,6 +97,11 @@ public record SearchKey(
     }
 
     @Override
+    public long getMinLogTimeMillis(long nowMillis) {
+        return nowMillis - FindTransfer.MAX_EXPIRY_DELAY_MILLIS;
+    }
+
+    @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
     }
