@@ -141,12 +141,24 @@ class HoldTest {
 
         for (TransferState state : List.of(TransferState.CREDITING, TransferState.COMPLETED)) {
             assertThat(cluster.getTransfer(id).state()).isEqualTo(state);
-            assertProblem(cluster.submitRequest(payeeBank, new AcceptHold(id, 300)), ErrorCode.INVALID_STATE);
-            assertProblem(cluster.submitRequest(payeeBank, new AcceptHold(id, 0)), ErrorCode.INVALID_STATE);
+            var partial = cluster.startRequest(payeeBank, new AcceptHold(id, 300));
+            var full = cluster.startRequest(payeeBank, new AcceptHold(id, 0));
             assertThat(((Response.Transfer) cluster.awaitResponse(payeeBank, new AcceptHold(id, 400))).capturedAmount())
                     .isEqualTo(400);
+            assertProblem(partial.getNow(null), ErrorCode.INVALID_STATE);
+            assertProblem(full.getNow(null), ErrorCode.INVALID_STATE);
         }
         cluster.assertBalances(PAYEE, 400, 0);
+    }
+
+    @Test
+    void answersAcceptOfAnotherAmountWithTheHoldIfNothingIsCaptured() {
+        TransferId id = cluster.runSaga(createRequest("key", PAYEE, 500, true)).id();
+        cluster.submitRequest(new UpdateAccount(PAYEE, AccountStatus.CLOSED, null));
+        cluster.submitRequest(payeeBank, new AcceptHold(id, 400));
+
+        assertThat(cluster.awaitResponse(payeeBank, new AcceptHold(id, 300))).isEqualTo(cluster.getTransfer(id));
+        assertThat(cluster.getTransfer(id).reason()).isEqualTo(Reason.PAYEE_CLOSED);
     }
 
     @Test

@@ -53,14 +53,19 @@ final class SagaDecisions {
     }
 
     ApplyResult acceptHold(Caller caller, AcceptHold request) {
-        return decideHold(caller, request.id(), hold -> validateAccept(hold, request), saga -> {
-            saga.setCapturedAmount(getAcceptedAmount(saga, request));
-            engine.continueSaga(saga, StepResult.Progress.DONE);
-        });
+        return decideHold(
+                caller,
+                request.id(),
+                hold -> validateAmount(hold, request),
+                hold -> findOtherCapture(hold, request),
+                saga -> {
+                    saga.setCapturedAmount(getAcceptedAmount(saga, request));
+                    engine.continueSaga(saga, StepResult.Progress.DONE);
+                });
     }
 
     ApplyResult rejectHold(Caller caller, RejectHold request) {
-        return decideHold(caller, request.id(), _ -> null, saga -> {
+        return decideHold(caller, request.id(), _ -> null, _ -> null, saga -> {
             saga.setDecisionReasonCode(request.reasonCode());
             engine.compensateSaga(saga, Reason.REJECTED);
         });
@@ -110,7 +115,13 @@ final class SagaDecisions {
         return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount[0], nextSlot));
     }
 
-    private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
+    /** A problem of {@code conflictFinder} concerns an earlier accept, and counts only if the hold completes. */
+    private ApplyResult decideHold(
+            Caller caller,
+            TransferId id,
+            Validator decisionValidator,
+            Validator conflictFinder,
+            Consumer<Saga> decision) {
         Principal principal = context.getRules().authorizesHoldDecisions() ? caller.principal() : Principal.OPERATOR;
         Validator validator = transfer -> {
             Response.Problem problem = validateHoldDecision(principal, transfer);
@@ -118,7 +129,10 @@ final class SagaDecisions {
         };
         Saga saga = state.sagas.findById(id);
         if (saga == null) {
-            return answerFromHistory(id, validator);
+            return answerFromHistory(id, transfer -> {
+                Response.Problem problem = validator.findProblem(transfer);
+                return problem == null ? conflictFinder.findProblem(transfer) : problem;
+            });
         }
         if (saga.isResolvingPayee()) {
             return new ApplyResult.Resubmit(true);
@@ -126,6 +140,12 @@ final class SagaDecisions {
         Response.Problem problem = validator.findProblem(saga);
         if (problem != null) {
             return new ApplyResult.Ready(problem);
+        }
+        Response.Problem conflict = conflictFinder.findProblem(saga);
+        if (conflict != null) {
+            // The audit log records a write whose result is itself pending, but this one has no effect.
+            ApplyResult outcome = TransferResults.awaitOutcome(saga.getSequence(), conflict);
+            return new ApplyResult.GenerationRead(_ -> outcome);
         }
         if (saga.isWaitingFor(StepKind.AWAIT_DECISION) && !engine.expireIfOverdue(saga)) {
             decision.accept(saga);
@@ -248,12 +268,16 @@ final class SagaDecisions {
                 : createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold with voidable=true");
     }
 
-    private static Response.@Nullable Problem validateAccept(TransferRecord hold, AcceptHold request) {
+    private static Response.@Nullable Problem validateAmount(TransferRecord hold, AcceptHold request) {
         if (request.amount() > hold.getAmount()) {
             return Response.Problem.ofInvalidField(
                     Field.AMOUNT.getName(),
                     "amount=%d exceeds the held amount %d".formatted(request.amount(), hold.getAmount()));
         }
+        return null;
+    }
+
+    private static Response.@Nullable Problem findOtherCapture(TransferRecord hold, AcceptHold request) {
         long amount = getAcceptedAmount(hold, request);
         if (hold.getCapturedAmount() != 0 && hold.getCapturedAmount() != amount) {
             return createProblem(

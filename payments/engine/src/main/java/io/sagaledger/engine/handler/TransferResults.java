@@ -27,6 +27,15 @@ final class TransferResults {
                 : awaitChange(transfer.getSequence(), condition);
     }
 
+    /** Answers with {@code completedResponse} if the saga in flight completes, and with the saga if it is compensated. */
+    static ApplyResult awaitOutcome(long sequence, Response completedResponse) {
+        return new ApplyResult.Pending(sequence, changed -> switch (((Response.Transfer) changed).state()) {
+            case COMPLETED -> completedResponse;
+            case COMPENSATED -> changed;
+            default -> null;
+        });
+    }
+
     private static ApplyResult awaitChange(long sequence, Predicate<TransferState> condition) {
         return new ApplyResult.Pending(
                 sequence, changed -> condition.test(((Response.Transfer) changed).state()) ? changed : null);
