@@ -1582,8 +1582,8 @@ components:
           format: int64
           nullable: true
           description: >-
-            In a read by id or key, the total of the completed refunds, or null if the payee's shard did not answer or retention
-            has deleted it. Null in an export. Events and the results of writes, retries included, describe the transfer at its end, and so have 0.
+            In a read by id or key, the total of the completed refunds, or null if retention has deleted it or, in a local read,
+            the payee's shard did not answer. Null in an export. Events and the results of writes, retries included, describe the transfer at its end, and so have 0.
         amount: {$ref: '#/components/schemas/Balance'}
         fee: {$ref: '#/components/schemas/Balance'}
         currency: {$ref: '#/components/schemas/Currency'}

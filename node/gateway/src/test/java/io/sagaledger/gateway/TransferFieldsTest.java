@@ -14,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TransferFieldsTest extends GatewayTestBase {
+    private static final Response NO_QUORUM = new Response.Problem(ErrorCode.NO_QUORUM, "detail");
+
     @Test
     void parsesMetadataUpToItsLimitInUtf8() throws Exception {
         Map<String, String> pairs =
@@ -51,21 +53,25 @@ class TransferFieldsTest extends GatewayTestBase {
 
     @Test
     void showsTheRefundedAmountOnlyIfThePayeesShardKnowsIt() throws Exception {
-        assertThat(readTransfer(new Response.RefundTotal(2, 30, 1)).getText("refunded_amount"))
+        assertThat(readTransfer(new Response.RefundTotal(2, 30, 1), "").getText("refunded_amount"))
                 .isEqualTo("30");
-        for (Response problem :
-                List.of(Problems.TRANSFER_NOT_FOUND, new Response.Problem(ErrorCode.NO_QUORUM, "detail"))) {
-            Reply reply = readTransfer(problem);
+        for (Reply reply :
+                List.of(readTransfer(Problems.TRANSFER_NOT_FOUND, ""), readTransfer(NO_QUORUM, "?consistency=local"))) {
             assertThat(reply.status()).isEqualTo(200);
             assertThat(reply.body().get("refunded_amount").isNull()).isTrue();
         }
     }
 
-    private Reply readTransfer(Response total) throws Exception {
+    @Test
+    void failsAConfirmedReadIfThePayeesShardDoesNotAnswer() throws Exception {
+        assertThat(readTransfer(NO_QUORUM, "").status()).isEqualTo(503);
+    }
+
+    private Reply readTransfer(Response total, String query) throws Exception {
         var candidate =
                 new Response.RefundCandidate(FakeBackend.createCompletedTransfer("key"), FakeBackend.TRANSFER_ID);
         backend.override = request -> request instanceof GetTransfer ? candidate : total;
-        return sendAsOperator("GET " + TRANSFER_PATH, "");
+        return sendAsOperator("GET " + TRANSFER_PATH + query, "");
     }
 
     private Reply sendMetadata(Map<String, String> pairs) throws Exception {

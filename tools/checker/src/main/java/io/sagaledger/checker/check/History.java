@@ -94,7 +94,7 @@ final class History {
                                 ? senderViewsById.getOrDefault(transfer.id(), transfer)
                                 : transfer;
                         return transfer.withSenderFields(sent.key(), sent.groupId(), sent.leg())
-                                .withRefundedAmount(0);
+                                .withRefundedAmount(0L);
                     })
                     .toList();
             filled.add(call.withResult(call.result().withTransfers(transfers)));

@@ -34,11 +34,11 @@ final class RefundedAmountCheck implements Check {
                     minAmount += acknowledged && !call.request().allowsStaleResult() ? refund.amount() : 0;
                     maxAmount += refund.amount();
                 }
-                // The amount is null if the payee's shard did not answer, which no fault explains in a final read.
+                // Only a local read may lack the amount, if the payee's shard did not answer.
                 Long amount = transfer.refundedAmount();
                 violations.requireThat(
                         amount == null
-                                ? !call.finalRead() && transfer.hasCompleted()
+                                ? call.request().allowsStaleResult() && !call.finalRead() && transfer.hasCompleted()
                                 : amount >= minAmount && amount <= maxAmount,
                         "refunded_amount differs from the completed refunds",
                         call,

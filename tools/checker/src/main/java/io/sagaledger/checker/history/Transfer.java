@@ -135,7 +135,7 @@ public record Transfer(
         return copyWith(newKey, newGroupId, newLeg, refundedAmount);
     }
 
-    public Transfer withRefundedAmount(long newRefundedAmount) {
+    public Transfer withRefundedAmount(@Nullable Long newRefundedAmount) {
         return copyWith(key, groupId, leg, newRefundedAmount);
     }
 

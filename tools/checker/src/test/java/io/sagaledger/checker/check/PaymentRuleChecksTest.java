@@ -63,7 +63,13 @@ class PaymentRuleChecksTest {
     @Test
     void detectsRefundedAmountWithoutARefund() {
         assertViolationAfter(
-                "refunded_amount differs", () -> addResponse(PAYER_READ, 12, CAPTURED.withRefundedAmount(1)));
+                "refunded_amount differs", () -> addResponse(PAYER_READ, 12, CAPTURED.withRefundedAmount(1L)));
+    }
+
+    @Test
+    void detectsAConfirmedReadWithoutTheRefundedAmount() {
+        assertViolationAfter(
+                "refunded_amount differs", () -> addResponse(PAYER_READ, 12, CAPTURED.withRefundedAmount(null)));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.transfer;
 
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -23,15 +24,18 @@ public final class TransferReadCall {
                         call.getPrincipal(),
                         new GetRefundedAmount(
                                 transfer.payee(), creditId, GetRefundTotal.getCreditMillis(transfer), read.confirmed()),
-                        total -> callback.accept(createView(transfer, total)));
+                        total -> callback.accept(createView(transfer, total, read.confirmed())));
             } else {
                 callback.accept(response);
             }
         });
     }
 
-    /** A failure of the payee's shard must not hide the transfer's outcome. */
-    private static View createView(Response.Transfer transfer, Response response) {
+    /** A local read shows the outcome even if the payee's shard fails. A total that retention has deleted is unknown in any read. */
+    private static View createView(Response.Transfer transfer, Response response, boolean confirmed) {
+        if (confirmed && response instanceof Response.Problem && !Problems.isTransferNotFound(response)) {
+            return response;
+        }
         return new View.RefundedTransfer(
                 transfer,
                 response instanceof Response.RefundTotal total ? total.amount() : View.RefundedTransfer.UNKNOWN_AMOUNT);
