@@ -80,6 +80,11 @@ final class ReplicaTable implements LocalReplicas {
     }
 
     @Override
+    public boolean hasServingReplica() {
+        return replicas.stream().anyMatch(ShardReplica::isServing);
+    }
+
+    @Override
     public boolean isDegraded() {
         for (ShardReplica replica : replicas) {
             if (replica.getGroupStatus().health().compareTo(Health.DEGRADED) < 0) {

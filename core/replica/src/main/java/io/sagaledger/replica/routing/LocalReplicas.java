@@ -10,6 +10,9 @@ public interface LocalReplicas {
     /** Returns false if this node knows that it is cut off from the majority. */
     boolean hasQuorum();
 
+    /** Returns whether a replica serves, which shows that this node reaches a majority. */
+    boolean hasServingReplica();
+
     /** Returns whether the worker has replicas, and each of them is degraded or in a worse state. */
     boolean isDegraded();
 }

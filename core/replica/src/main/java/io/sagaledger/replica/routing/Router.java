@@ -79,7 +79,7 @@ public final class Router {
             return;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!link.isTimely() || link.isBacklogged()) {
+        if (!link.isTimely() || link.isBacklogged() || (call.isWrite() && mayBeCutOffFrom(link))) {
             link.pingIfDue();
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
@@ -90,6 +90,13 @@ public final class Router {
         ByteWriter message = link.beginMessage(MessageType.CALL, shard);
         message.writeLong(callId);
         call.writeTo(message);
+    }
+
+    /** A write that is sent over a cut link has an unknown outcome. A worker without a serving replica cannot rule out that its site is cut off. */
+    private boolean mayBeCutOffFrom(PeerLink link) {
+        return NodeIds.getSite(link.getNode()) != context.getSite()
+                && !link.hasRecentPong()
+                && !replicas.hasServingReplica();
     }
 
     public void onCall(PeerLink link, int shard, ByteReader message) {

@@ -14,6 +14,7 @@ public final class PeerLink {
     private static final long MAX_ROUND_TRIP_NANOS = 10_000_000_000L;
 
     private static final long BACKLOG_ROUND_TRIP_NANOS = 1_000_000_000L;
+    private static final long RECENT_PONG_NANOS = 2_000_000_000L;
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
@@ -42,6 +43,7 @@ public final class PeerLink {
 
     private long nextPingNanos = Long.MIN_VALUE;
     private int unansweredPingCount;
+    private long pongExpiryNanos = Long.MIN_VALUE;
 
     /** The ping whose round trip is being measured, and the pings since then. */
     private long timedFrameNumber;
@@ -73,6 +75,11 @@ public final class PeerLink {
     /** Like {@link #isResponsive}, and the responses are recent. On a very slow link, those to old pings keep arriving. */
     public boolean isTimely() {
         return isResponsive() && !delayed;
+    }
+
+    /** Returns whether the peer has answered a ping recently. An idle link is responsive even if it was cut long ago. */
+    public boolean hasRecentPong() {
+        return context.getNowNanos() < pongExpiryNanos;
     }
 
     /** Returns whether frames to another site wait so long that further requests would only make the sent ones time out. */
@@ -171,6 +178,7 @@ public final class PeerLink {
 
     public void onPong(long lostFrameNumber, long receivedFrameNumber, boolean degraded) {
         peerDegraded = degraded;
+        pongExpiryNanos = context.getNowNanos() + RECENT_PONG_NANOS;
         confirmedFrameNumber = receivedFrameNumber;
         if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
             // Pings that got no response at all measure an outage, which has ended.
