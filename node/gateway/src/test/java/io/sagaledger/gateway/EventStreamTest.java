@@ -91,6 +91,34 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     @Test
+    void deliversTheEventsOfAShardWhoseLocalReplicaIsCutOff() throws Exception {
+        backend.override = request -> request instanceof ListEvents read && read.shard() == 0 && !read.confirmed()
+                ? new Response.EventPage(List.of(), read.offset())
+                : null;
+        addEvent(0, "key");
+
+        assertThat(getKeys(
+                        openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false").readRemainingLines()))
+                .containsExactly("key");
+    }
+
+    @Test
+    void endsIfAShardAnswersOnlyLocalReads() throws Exception {
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        stream.readLine();
+
+        backend.override = request -> request instanceof ListEvents read && read.shard() == 0 && read.confirmed()
+                ? new Response.Problem(ErrorCode.NO_QUORUM, "")
+                : null;
+
+        // An idle stream sends a cursor after 10 s, and the error follows a cursor.
+        assertThat(stream.readLine().has("cursor")).isTrue();
+        JsonNode line = stream.readLine();
+        line = line.has("cursor") ? stream.readLine() : line;
+        assertThat(line.at("/error/code").asText()).isEqualTo("no_quorum");
+    }
+
+    @Test
     void revocationEndsTheStream() throws Exception {
         DuplexClient stream = openEvents(FakeBackend.PAYER_TOKEN, "");
         stream.readLine();

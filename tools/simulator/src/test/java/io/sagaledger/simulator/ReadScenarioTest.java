@@ -3,12 +3,22 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +47,52 @@ class ReadScenarioTest {
         assertThat(scenario.awaitError(read)).isEqualTo(ErrorCode.NO_QUORUM);
         reconnect.run();
         assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE + 5);
+    }
+
+    @Test
+    void waitsForAGroupAtAnotherSiteIfTheNeighbourNodeIsCutOff() {
+        try (Scenario degraded = new Scenario(4, Scenario.TWO_NODES_PER_SITE)) {
+            degraded.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
+            degraded.executeRequest("s1n1", new PutParticipant("bank", Patch.of(ApprovalEndpoint.URL), "secret"));
+            long groupPayer = degraded.createAccount(6, "bank");
+            long groupPayee = degraded.createAccount(0);
+            List<GroupLeg> legs = List.of(
+                    new GroupLeg(0, groupPayer, groupPayee, 1, "EUR", 1),
+                    new GroupLeg(1, groupPayer, groupPayee, 2, "EUR", 1));
+            TransferId groupId = degraded.executeTransfer(
+                            "s1n1", new CreateTransferGroup("key", legs, 3_000, null, Metadata.EMPTY))
+                    .attributes()
+                    .group()
+                    .groupId();
+            for (String peer : List.of("s2n2", "s3n2", "s4n2", "s5n2")) {
+                degraded.cutOneWay(peer, "s1n2");
+                degraded.cutOneWay("s1n2", peer);
+            }
+            degraded.runFor(6_000 * MILLISECOND);
+
+            Operation read = degraded.submitRequest("s1n1", new GetTransferGroup(groupId, true, false));
+            degraded.runFor(2_000 * MILLISECOND);
+
+            assertThat(read.getResponse())
+                    .isInstanceOfSatisfying(
+                            Response.GroupStatus.class,
+                            status -> assertThat(status.reason()).isEqualTo(Reason.EXPIRED));
+        }
+    }
+
+    @Test
+    void releasesTheRegistrationsOfACutThatOneShardRefuses() {
+        List<Operation> refusedReads = new ArrayList<>();
+        for (int count = 0; count < 512; count++) {
+            scenario.submitRequest("s5n1", new GetAccounts(new long[] {payee}));
+        }
+        for (int count = 0; count < 512; count++) {
+            refusedReads.add(scenario.submitRequest("s5n1", new GetAccounts(new long[] {payer, payee})));
+        }
+        assertThat(refusedReads).map(scenario::awaitError).containsOnly(ErrorCode.OVERLOADED);
+
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s5n1", new GetAccounts(new long[] {payer}))))
+                .isInstanceOf(Response.Accounts.class);
     }
 
     @Test

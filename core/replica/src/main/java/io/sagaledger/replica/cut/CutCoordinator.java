@@ -112,6 +112,13 @@ public final class CutCoordinator {
                 _ -> callback.accept(result.buildResponse(query, protocol)));
     }
 
+    /** A registration holds the caller's share of a replica until its timeout. Every shard has passed cut 0, so that capture removes it. */
+    private void cancelRegistration(int shard, Reply reply) {
+        if (reply instanceof Reply.CutOpened registration) {
+            router.callNode(registration.node(), shard, new Call.CaptureCut(registration.queryId(), 0), _ -> {});
+        }
+    }
+
     /** Calls each target shard, and continues with {@code next} if all give the expected type of reply. */
     private <R extends Reply> void runRound(
             Set<Integer> targets,
@@ -120,6 +127,9 @@ public final class CutCoordinator {
             Consumer<Map<Integer, R>> next) {
         ReplyCollector.collectReplies(targets, sender, replies -> {
             Map<Integer, R> results = new TreeMap<>();
+            if (!replies.values().stream().allMatch(reply -> !reply.isProblem() && expectedType.isInstance(reply))) {
+                replies.forEach(this::cancelRegistration);
+            }
             for (Map.Entry<Integer, Reply> entry : replies.entrySet()) {
                 if (entry.getValue().isProblem()) {
                     callback.accept(entry.getValue().toResponse(protocol));

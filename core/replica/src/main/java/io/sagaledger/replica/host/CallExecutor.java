@@ -115,12 +115,23 @@ final class CallExecutor {
         timedReads.advanceLogFor(read);
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {
-            results.resolveReadResult(principal.participantId(), result, callback);
+            results.resolveReadResult(
+                    principal.participantId(), replica.isServing() ? result : refuseWait(result), callback);
         } else if (replica.isServing()) {
             executeConfirmedRead(principal, read, callback);
         } else {
             callback.accept(Reply.Failed.NOT_SERVING);
         }
+    }
+
+    /** A replica that is cut off applies no entry that could end a wait, so the router must try another. */
+    private static ApplyResult refuseWait(ApplyResult result) {
+        return switch (result) {
+            case ApplyResult.Pending _ -> new ApplyResult.Resubmit(false);
+            case ApplyResult.GenerationRead(var read) ->
+                new ApplyResult.GenerationRead(read.andThen(CallExecutor::refuseWait));
+            default -> result;
+        };
     }
 
     private boolean isUnauthorized(ApplyResult result) {

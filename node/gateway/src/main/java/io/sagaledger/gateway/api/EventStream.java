@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * One {@code GET /v1/events}. Each shard is polled independently with local reads, so a slow shard delays only its own
- * events. A shard's offset advances only after its page is written, so a cursor covers exactly the lines before it.
+ * events. A replica that is cut off answers those too, so a shard that shows nothing new is also polled with confirmed reads. A shard's offset advances only after its page is written, so a cursor covers exactly the lines before it.
  */
 final class EventStream implements ExchangeListener {
     static final long NO_END_OFFSET = Long.MAX_VALUE;
@@ -41,6 +41,9 @@ final class EventStream implements ExchangeListener {
     private static final int MAX_POLL_INTERVAL_TICKS = 5;
 
     private static final int HEARTBEAT_TICKS = 100;
+
+    /** How long local reads of a shard may show nothing new before a confirmed read checks that. */
+    private static final int CONFIRMATION_INTERVAL_TICKS = 20;
     /** After a shard has failed for this long, the stream ends so that the client changes site. */
     private static final int FAILURE_TIMEOUT_TICKS = 50;
     /** A replica keeps an expired file for a minute after a read of it, so a stream that waits for its client reads this often. */
@@ -211,6 +214,8 @@ final class EventStream implements ExchangeListener {
         private long nextPollTick;
         private int pollIntervalTicks;
         private long firstFailureTick = NOT_FAILING;
+        private boolean confirmed;
+        private long nextConfirmationTick = CONFIRMATION_INTERVAL_TICKS;
 
         ShardPoller(int shard, long endOffset) {
             this.shard = shard;
@@ -246,7 +251,7 @@ final class EventStream implements ExchangeListener {
         }
 
         private void submitRead() {
-            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false, includesHolds);
+            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, confirmed, includesHolds);
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
 
@@ -276,7 +281,9 @@ final class EventStream implements ExchangeListener {
                     .toList());
             exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
             // A replica that lags behind the cursor must not move it back.
-            if (page.nextOffset() > offsets[shard]) {
+            boolean advanced = page.nextOffset() > offsets[shard];
+            selectNextConsistency(advanced, page.isFull(PAGE_TRANSFER_COUNT));
+            if (advanced) {
                 offsets[shard] = page.nextOffset();
                 checksums[shard] = page.checksum();
             }
@@ -289,6 +296,14 @@ final class EventStream implements ExchangeListener {
             } else {
                 schedulePoll(page.isFull(PAGE_TRANSFER_COUNT) ? 0 : 1);
             }
+        }
+
+        /** While only confirmed reads advance, they alternate with local ones, so that the stream notices when those work again. */
+        private void selectNextConsistency(boolean advanced, boolean full) {
+            if (confirmed || advanced) {
+                nextConfirmationTick = confirmed && advanced ? tick : tick + CONFIRMATION_INTERVAL_TICKS;
+            }
+            confirmed = confirmed ? full : tick >= nextConfirmationTick;
         }
 
         private void onFailure(Response.Problem problem) {
