@@ -96,5 +96,4 @@ after an outage counted as apply lag. One worker at 110 ms removed every node's 
 ## Open
 
 - The balancer returns shards to a slow node as soon as it has caught up, without a backoff.
-- A decision can get a 429 when its site has not yet applied the hold, because the gateway then needs a confirmed read.
 - The gateways' integrals drift apart; sites differed by up to eight percentage points after 40 s.

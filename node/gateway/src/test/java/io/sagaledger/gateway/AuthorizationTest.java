@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +111,18 @@ class AuthorizationTest extends GatewayTestBase {
 
         assertThat(sendRequest("new", "POST /v1/transfers", TRANSFER_BODY).getText("code"))
                 .isEqualTo("no_quorum");
+    }
+
+    @Test
+    void submitsADecisionWithoutAReadThatAnOverloadCouldRefuse() throws Exception {
+        backend.override = request ->
+                request.getWorkClass() == WorkClass.DECISION ? null : new Response.Problem(ErrorCode.OVERLOADED, "");
+
+        for (String decision : List.of("/accept", "/reject", "/void")) {
+            assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + decision, "{}")
+                            .status())
+                    .isEqualTo(200);
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -65,7 +66,10 @@ final class TestRouteCall implements RouteCall {
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         submissions.add(() -> {
-            Response response = cluster.awaitResponse(principal, request);
+            // Messages stay in transit while a handler confirms a read.
+            Response response = request instanceof GetRefundOriginal
+                    ? cluster.submitRequest(principal, request)
+                    : cluster.awaitResponse(principal, request);
             if (response == null) {
                 submitRequest(principal, request, callback);
             } else {

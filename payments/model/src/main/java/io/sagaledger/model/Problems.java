@@ -17,6 +17,10 @@ public final class Problems {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.TRANSFER_NOT_FOUND;
     }
 
+    public static boolean isOverloaded(View view) {
+        return view instanceof Response.Problem problem && problem.code() == ErrorCode.OVERLOADED;
+    }
+
     public static Response.Problem createParticipantNotFound(String name) {
         return new Response.Problem(ErrorCode.PARTICIPANT_NOT_FOUND, "participant=" + name + " does not exist");
     }

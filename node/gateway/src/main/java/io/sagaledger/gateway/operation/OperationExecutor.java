@@ -12,12 +12,16 @@ import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.replica.machine.Principal;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes, admits and executes operations, for single requests and batch lines alike. Confined to one event loop. */
 public final class OperationExecutor {
@@ -28,6 +32,7 @@ public final class OperationExecutor {
     private final PayeeLookup payeeLookup;
     private final BackendClient backendClient;
     private final ParticipantNames participantNames;
+    private final Map<Integer, FanOutQueue> fanOutsByParticipantId = new HashMap<>();
 
     /** Receives results on the event loop. */
     @FunctionalInterface
@@ -73,7 +78,7 @@ public final class OperationExecutor {
         operation
                 .getAccess()
                 .checkPrincipal(principal, operation.spec().workClass().isWrite(), gateway.settings());
-        Execution execution = new Execution(client, principal, listener, index);
+        Execution execution = new Execution(client, exchange, principal, listener, index);
         execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {
             RouteCall call = operation.isFenced()
@@ -118,15 +123,23 @@ public final class OperationExecutor {
     /** One admitted operation. */
     private final class Execution implements RouteCall, Consumer<Response> {
         private final RequestSubmitter client;
+        private final Exchange exchange;
         private final Principal principal;
         private final ResultListener listener;
         private final long index;
         private final ParticipantQueue queue;
         private final long startNanos = System.nanoTime();
         private boolean reportsDuration;
+        private @Nullable Runnable restartAction;
+        private boolean restarted;
 
-        Execution(RequestSubmitter client, Principal principal, ResultListener listener, long index) {
+        /** The shards that the operation has reserved in its {@link FanOutQueue}, or 0. */
+        private int fanOutShardCount;
+
+        Execution(
+                RequestSubmitter client, Exchange exchange, Principal principal, ResultListener listener, long index) {
             this.client = client;
+            this.exchange = exchange;
             this.principal = principal;
             this.listener = listener;
             this.index = index;
@@ -160,7 +173,49 @@ public final class OperationExecutor {
         }
 
         @Override
+        public void runFanOut(int shardCount, Runnable task) {
+            if (fanOutShardCount > 0) {
+                task.run();
+                return;
+            }
+            fanOutShardCount = shardCount;
+            getFanOuts().reserveRequests(shardCount, () -> {
+                if (exchange.isClosed()) {
+                    finishOperation(Backend.OVERLOADED);
+                } else {
+                    task.run();
+                }
+            });
+        }
+
+        private FanOutQueue getFanOuts() {
+            return fanOutsByParticipantId.computeIfAbsent(principal.participantId(), _ -> new FanOutQueue());
+        }
+
+        @Override
+        public void setRestartAction(Runnable restartAction) {
+            this.restartAction = restartAction;
+        }
+
+        private boolean tryRestart() {
+            if (restartAction == null) {
+                return false;
+            }
+            if (restarted) {
+                return client.tryScheduleRetry(restartAction);
+            }
+            restarted = true;
+            restartAction.run();
+            return true;
+        }
+
+        @Override
         public void sendView(View view) {
+            if (!Problems.isOverloaded(view)) {
+                client.recordProgress();
+            } else if (tryRestart()) {
+                return;
+            }
             if (needsNewerSettings(view)) {
                 refreshSettings(() -> finishOperation(view));
             } else {
@@ -171,6 +226,9 @@ public final class OperationExecutor {
         private void finishOperation(View view) {
             queue.releaseOperation();
             listener.onResult(index, toResult(view, principal));
+            if (fanOutShardCount > 0) {
+                getFanOuts().releaseRequests(fanOutShardCount);
+            }
         }
     }
 }

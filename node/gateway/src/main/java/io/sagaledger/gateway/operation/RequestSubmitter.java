@@ -9,4 +9,12 @@ import java.util.function.Consumer;
 public interface RequestSubmitter {
     /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
     void submitRequest(Principal principal, Request request, Consumer<Response> callback);
+
+    /** Schedules {@code retry} of a refused operation, or returns false if that cannot wait. */
+    default boolean tryScheduleRetry(Runnable retry) {
+        return false;
+    }
+
+    /** Reports that an operation has ended other than by a refusal for load. */
+    default void recordProgress() {}
 }

@@ -1,9 +1,12 @@
 package io.sagaledger.gateway.operation;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -38,18 +41,37 @@ public final class RetryingSubmitter implements RequestSubmitter {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        // A refund restarts as a whole, because each of these requests carries values that an earlier one has read.
+        if (request instanceof GetRefundOriginal
+                || request instanceof GetRefundTotal
+                || request instanceof CreateRefund) {
+            backend.submitRequest(principal, request, callback);
+            return;
+        }
         backend.submitRequest(principal, request, response -> {
-            boolean refused = response instanceof Response.Problem problem && problem.code() == ErrorCode.OVERLOADED;
+            boolean refused = Problems.isOverloaded(response);
             progressed |= !refused;
-            if (!refused || cancelled.getAsBoolean() || isStalled()) {
+            if (!refused || !tryScheduleRetry(() -> submitRequest(principal, request, callback))) {
                 callback.accept(response);
-                return;
             }
-            if (retries.isEmpty()) {
-                scheduleRetries();
-            }
-            retries.add(() -> submitRequest(principal, request, callback));
         });
+    }
+
+    @Override
+    public boolean tryScheduleRetry(Runnable retry) {
+        if (cancelled.getAsBoolean() || isStalled()) {
+            return false;
+        }
+        if (retries.isEmpty()) {
+            scheduleRetries();
+        }
+        retries.add(retry);
+        return true;
+    }
+
+    @Override
+    public void recordProgress() {
+        progressed = true;
     }
 
     private boolean isStalled() {

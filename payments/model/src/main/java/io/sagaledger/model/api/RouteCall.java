@@ -21,6 +21,17 @@ public interface RouteCall {
     /** Ends the call. */
     void sendView(View view);
 
+    /** Runs {@code task}, which reads {@code shardCount} shards at once, when the caller's other such calls leave room until this one ends. */
+    default void runFanOut(int shardCount, Runnable task) {
+        task.run();
+    }
+
+    /**
+     * Sets what runs instead of ending the call with {@code overloaded}: once at once, and repeatedly in a batch that waits. It serves a
+     * call whose requests contain the results of its earlier ones, which can be the cause of the refusal.
+     */
+    default void setRestartAction(Runnable restartAction) {}
+
     /** Submits {@code requests} together as the caller. {@code callback} gets their responses in that order, at once if there are none. */
     default void submitRequests(List<? extends Request> requests, Consumer<List<Response>> callback) {
         if (requests.isEmpty()) {

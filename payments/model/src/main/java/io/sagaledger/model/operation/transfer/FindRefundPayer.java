@@ -12,14 +12,14 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Reads the total of the refunds of {@code original} on {@code shard}, which names the account that refunded. */
+/** Reads the total of the refunds of {@code original} on {@code shard}, which names the account that refunded. No route shows it to the caller. */
 public record FindRefundPayer(int shard, TransferId original, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<FindRefundPayer> SPEC = new OperationSpec<>(
             24,
             FeatureLevel.LEVEL_1,
             FindRefundPayer.class,
-            Authorization.OPERATOR,
-            WorkClass.CONTROL_READ,
+            Authorization.ANY_CALLER,
+            WorkClass.READ,
             ShardKey.EXPLICIT,
             Idempotency.NATURAL,
             FindRefundPayer::readFields,

@@ -36,8 +36,12 @@ public record GetRefundTotal(
 
     /** Returns a local read for a completed {@code original}. The shard checks at the refund that the result is recent enough. */
     public static GetRefundTotal of(Response.Transfer original, long reconciledGeneration) {
+        return of(original, reconciledGeneration, false);
+    }
+
+    static GetRefundTotal of(Response.Transfer original, long reconciledGeneration, boolean confirmed) {
         return new GetRefundTotal(
-                original.payee(), original.id(), getCreditMillis(original), reconciledGeneration, false);
+                original.payee(), original.id(), getCreditMillis(original), reconciledGeneration, confirmed);
     }
 
     static long getCreditMillis(Response.Transfer original) {

@@ -12,7 +12,6 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes a refund request: reads the original on its shard, and starts the refund on the shard of the original's payee. */
@@ -26,8 +25,7 @@ final class RefundCall {
     private final @Nullable String reasonCode;
     private final long timeoutMillis;
     private final TransferId originalId;
-    private int remainingShardCount;
-    private Response searchFailure = Problems.TRANSFER_NOT_FOUND;
+    private final int shardCount;
 
     RefundCall(RequestFields fields, RouteCall call) {
         this.call = call;
@@ -36,30 +34,31 @@ final class RefundCall {
         reasonCode = FieldParsers.parseOptionalReasonCode(fields);
         timeoutMillis = CreateTransfer.parseTimeoutMillis(fields);
         originalId = FieldParsers.parseTransferId(fields);
-        remainingShardCount = fields.getShardCount();
+        shardCount = fields.getShardCount();
     }
 
     void startRefund() {
+        call.setRestartAction(() -> readOriginal(true));
         readOriginal(false);
     }
 
-    /** A terminal transfer never changes, so a local read of one is sufficient. */
+    /** A terminal transfer never changes, so a local read of one is sufficient. Any other local result is confirmed. */
     private void readOriginal(boolean confirmed) {
         call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, confirmed), response -> {
             if (response instanceof Response.RefundOriginal(Response.Transfer original, long payeeGeneration)
                     && (confirmed || original.state().isTerminal())) {
-                refundOriginal(original, payeeGeneration);
-            } else if (response instanceof Response.Problem && !Problems.isTransferNotFound(response)) {
-                call.sendView(response);
-            } else if (confirmed) {
-                searchEarlierRefund();
-            } else {
+                refundOriginal(original, payeeGeneration, confirmed);
+            } else if (!confirmed) {
                 readOriginal(true);
+            } else if (Problems.isTransferNotFound(response)) {
+                call.runFanOut(shardCount, () -> new PayerSearch().startSearch());
+            } else {
+                call.sendView(response);
             }
         });
     }
 
-    private void refundOriginal(Response.Transfer original, long payeeGeneration) {
+    private void refundOriginal(Response.Transfer original, long payeeGeneration, boolean confirmed) {
         Response.Problem problem = findProblem(original);
         if (problem != null) {
             call.sendView(problem);
@@ -70,7 +69,7 @@ final class RefundCall {
             findEarlierRefund(original.payee(), REFUND_OF_REFUND);
             return;
         }
-        call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original, payeeGeneration), response -> {
+        call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original, payeeGeneration, confirmed), response -> {
             if (response instanceof Response.RefundTotal total) {
                 long finishedAtMillis = original.steps().getLast().timeMillis();
                 call.submitRequest(new CreateRefund(
@@ -84,6 +83,8 @@ final class RefundCall {
                         total,
                         reasonCode,
                         timeoutMillis));
+            } else if (!confirmed) {
+                readOriginal(true);
             } else if (Problems.isTransferNotFound(response)) {
                 findEarlierRefund(original.payee(), Problems.TRANSFER_NOT_FOUND);
             } else {
@@ -115,27 +116,40 @@ final class RefundCall {
      * The request may be the retry of a refund that has outlived the record of its original. Only that record named the account that
      * scopes the key, so every shard is asked for the account.
      */
-    private void searchEarlierRefund() {
-        IntStream.range(0, remainingShardCount)
-                .forEach(shard -> call.submitRequest(
-                        Principal.OPERATOR, new FindRefundPayer(shard, originalId, true), this::onShardResponse));
-    }
+    private final class PayerSearch {
+        private int remainingShardCount = shardCount;
+        private Response failure = Problems.TRANSFER_NOT_FOUND;
 
-    private void onShardResponse(Response response) {
-        if (remainingShardCount == 0) {
-            return;
+        void startSearch() {
+            for (int shard = 0; shard < shardCount; shard++) {
+                var request = new FindRefundPayer(shard, originalId, true);
+                call.submitRequest(call.getPrincipal(), request, response -> {
+                    // A node of release 0.3.0 executes it only for the operator.
+                    if (response instanceof Response.Problem problem && problem.code() == ErrorCode.FORBIDDEN) {
+                        call.submitRequest(Principal.OPERATOR, request, this::onShardResponse);
+                    } else {
+                        onShardResponse(response);
+                    }
+                });
+            }
         }
-        if (response instanceof Response.RefundTotal total) {
-            remainingShardCount = 0;
-            findEarlierRefund(total.payer(), Problems.TRANSFER_NOT_FOUND);
-            return;
-        }
-        // A shard that did not answer may have the refund, so its error takes precedence over "not found".
-        if (!Problems.isTransferNotFound(response)) {
-            searchFailure = response;
-        }
-        if (--remainingShardCount == 0) {
-            call.sendView(searchFailure);
+
+        private void onShardResponse(Response response) {
+            if (remainingShardCount == 0) {
+                return;
+            }
+            if (response instanceof Response.RefundTotal total) {
+                remainingShardCount = 0;
+                findEarlierRefund(total.payer(), Problems.TRANSFER_NOT_FOUND);
+                return;
+            }
+            // A shard that did not answer may have the refund, so its error takes precedence over "not found".
+            if (!Problems.isTransferNotFound(response)) {
+                failure = response;
+            }
+            if (--remainingShardCount == 0) {
+                call.sendView(failure);
+            }
         }
     }
 
