@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,9 +10,12 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.gateway.BuildVersion;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -84,6 +88,41 @@ class DistributionIT {
             assertThat(runNode("")).contains("[aot]").doesNotContain("Starting without an ahead-of-time cache");
         } finally {
             runShell(0, DELETE_CACHE);
+        }
+    }
+
+    @Test
+    void nodeDialsAPeersNewAddressSoonerThanTheJvmsCacheWouldExpire() throws Exception {
+        try (var oldPeer = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.2"));
+                var newPeer = new ServerSocket(oldPeer.getLocalPort(), 50, InetAddress.ofLiteral("127.0.0.3"))) {
+            // The peer port of s2n1 is the fourth port.
+            runCommand(
+                    "init --directory renamed --nodes-per-site 1 --shards 5 --no-tls --hosts 127.0.0.4,peer.test,127.0.0.4,127.0.0.4,127.0.0.4 --base-port "
+                            + (oldPeer.getLocalPort() - 3));
+            Files.writeString(
+                    directory.resolve("renamed/sagaledger.yaml"),
+                    "witness_directory: " + directory.resolve("witnesses") + "\n",
+                    StandardOpenOption.APPEND);
+            Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 peer.test\n");
+            ProcessBuilder builder = new ProcessBuilder(
+                            directory + "/sagaledger",
+                            "node",
+                            "--config=" + directory.resolve("renamed/sagaledger.yaml"),
+                            "--id=s1n1")
+                    .redirectErrorStream(true)
+                    .redirectOutput(directory.resolve("node.log").toFile());
+            builder.environment().put("SAGALEDGER_JAVA_OPTIONS", "-Xms64m -Xmx512m -Djdk.net.hosts.file=" + hostsFile);
+            Process node = builder.start();
+            try {
+                oldPeer.setSoTimeout(120_000);
+                oldPeer.accept().close();
+                Files.writeString(hostsFile, "127.0.0.3 peer.test\n");
+
+                newPeer.setSoTimeout(20_000);
+                assertThatNoException().isThrownBy(() -> newPeer.accept().close());
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
         }
     }
 
