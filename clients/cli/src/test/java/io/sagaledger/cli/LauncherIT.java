@@ -112,6 +112,19 @@ class LauncherIT {
         assertThat(runShell(0, "./sagaledger fee list --url $URL --json")).isEqualToIgnoringWhitespace("[]");
     }
 
+    @Test
+    void connectsToTheSecondAddressOfAHostName() throws Exception {
+        // The node listens only on the second address.
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+
+        runShell(
+                0,
+                "URL=http://node.test:${URL##*:}; SAGALEDGER_JAVA_OPTIONS=-Djdk.net.hosts.file=hosts " + TRANSFER
+                        + " --key k");
+
+        assertThat(batchBodies).isNotEmpty();
+    }
+
     private String runShell(int expectedExitCode, String script) throws Exception {
         String variables =
                 "unset SAGALEDGER_CLUSTER SAGALEDGER_JAVA_OPTIONS; export SAGALEDGER_TOKEN=token URL=http://127.0.0.1:"

@@ -22,6 +22,8 @@ final class Batch {
     private final ObjLongConsumer<Operation<?>> resend;
 
     private final NodeConnection node;
+    private final Dispatcher.Upload upload;
+    private final long startNanos = System.nanoTime();
     private final int bodyLength;
     private final BitSet answered = new BitSet();
     private final BitSet superseded = new BitSet();
@@ -31,7 +33,12 @@ final class Batch {
 
     private byte @Nullable [] body;
 
-    Batch(NodeConnection node, List<Operation<?>> operations, ObjLongConsumer<Operation<?>> resend) {
+    Batch(
+            NodeConnection node,
+            List<Operation<?>> operations,
+            ObjLongConsumer<Operation<?>> resend,
+            Dispatcher.Upload upload) {
+        this.upload = upload;
         this.node = node;
         this.operations = operations;
         this.resend = resend;
@@ -63,6 +70,7 @@ final class Batch {
 
     /** Sends the unanswered operations again. This request stays open, because it may only be slow. */
     private synchronized void supersedeAttempts() {
+        upload.endAfter(System.nanoTime() - startNanos);
         if (body == null) {
             operations.removeIf(this::resendConcurrently);
             return;
@@ -134,6 +142,7 @@ final class Batch {
     }
 
     private void readResults(JsonParser parser) throws IOException {
+        upload.endAfter(System.nanoTime() - startNanos);
         List<Operation<?>> sent = sealBody();
         while (parser.nextToken() == JsonToken.START_OBJECT) {
             readResult(parser, sent);

@@ -1,8 +1,10 @@
 package io.sagaledger.client;
 
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends operations in batches to the first ready node, each batch on its own virtual thread, and retries them. */
 final class Dispatcher implements AutoCloseable {
     private static final int MAX_BATCH_LINES = 1000;
+    /** Below the default limit of nginx. */
+    private static final int MAX_BATCH_BYTES = 960 << 10;
+
     private static final long BATCH_DELAY_MILLIS = 5;
 
     private final ClientConfig config;
@@ -25,7 +30,42 @@ final class Dispatcher implements AutoCloseable {
             Thread.ofPlatform().daemon().name("sagaledger-client").factory());
     private final OutstandingOperations outstanding;
     private final Set<EventReader> eventReaders = ConcurrentHashMap.newKeySet();
-    private List<Operation<?>> nextBatch = new ArrayList<>();
+    private final List<Operation<?>> nextBatch = new ArrayList<>();
+    /** The operations that wait only for room in {@link #window}. */
+    private final Queue<Operation<?>> dueOperations = new ArrayDeque<>();
+
+    private final UploadWindow window = new UploadWindow();
+
+    /** One batch's part of {@link #window}. Only the first call of its methods has an effect. */
+    final class Upload {
+        private final long byteCount;
+        private final boolean mayGrowWindow;
+        private boolean ended;
+
+        private Upload(long byteCount) {
+            this.byteCount = byteCount;
+            mayGrowWindow = window.acquireBytes(byteCount);
+        }
+
+        void endAfter(long durationNanos) {
+            synchronized (Dispatcher.this) {
+                if (!ended) {
+                    window.recordDuration(byteCount, durationNanos, mayGrowWindow);
+                }
+                endUpload();
+            }
+        }
+
+        void endUpload() {
+            synchronized (Dispatcher.this) {
+                if (!ended) {
+                    ended = true;
+                    window.releaseBytes(byteCount);
+                    sendDueOperations();
+                }
+            }
+        }
+    }
 
     Dispatcher(ClientConfig config) {
         this.config = config;
@@ -88,23 +128,42 @@ final class Dispatcher implements AutoCloseable {
     private synchronized void enqueueOperation(Operation<?> operation) {
         nextBatch.add(operation);
         if (nextBatch.size() == MAX_BATCH_LINES) {
-            List<Operation<?>> batch = takeBatch();
-            scheduleTask(0, () -> sendBatch(batch));
+            sealBatch();
         } else if (nextBatch.size() == 1) {
-            scheduleTask(BATCH_DELAY_MILLIS, () -> sendBatch(takeBatch()));
+            scheduleTask(BATCH_DELAY_MILLIS, this::sealBatch);
         }
     }
 
-    private synchronized List<Operation<?>> takeBatch() {
-        List<Operation<?>> batch = nextBatch;
-        nextBatch = new ArrayList<>();
-        return batch;
+    private synchronized void sealBatch() {
+        dueOperations.addAll(nextBatch);
+        nextBatch.clear();
+        sendDueOperations();
     }
 
-    private void sendBatch(List<Operation<?>> operations) {
-        operations.removeIf(Operation::isFinished);
-        if (!operations.isEmpty()) {
-            new Batch(selectNode(), operations, this::resendLine).sendOperations();
+    private synchronized void sendDueOperations() {
+        while (!dueOperations.isEmpty() && window.getAvailableBytes() > 0) {
+            long maxBytes = Math.min(MAX_BATCH_BYTES, window.getAvailableBytes());
+            List<Operation<?>> operations = new ArrayList<>();
+            long byteCount = 0;
+            while (!dueOperations.isEmpty() && operations.size() < MAX_BATCH_LINES && byteCount < maxBytes) {
+                Operation<?> operation = dueOperations.remove();
+                if (!operation.isFinished()) {
+                    operations.add(operation);
+                    byteCount += operation.getJson().length + 1;
+                }
+            }
+            if (!operations.isEmpty()) {
+                var upload = new Upload(byteCount);
+                scheduleTask(0, () -> sendBatch(operations, upload));
+            }
+        }
+    }
+
+    private void sendBatch(List<Operation<?>> operations, Upload upload) {
+        try {
+            new Batch(selectNode(), operations, this::resendLine, upload).sendOperations();
+        } finally {
+            upload.endUpload();
         }
     }
 

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ final class NodeConnection implements AutoCloseable {
 
     private final ClientConfig config;
     private final URI baseUrl;
+    private final NodeAddresses addresses;
     private final Set<Exchange> openExchanges = ConcurrentHashMap.newKeySet();
     /** An {@link HttpClient} cannot drop its pooled connections, so it is replaced, and closed after its last exchange. */
     private final List<HttpClient> httpClients = new ArrayList<>();
@@ -61,6 +63,7 @@ final class NodeConnection implements AutoCloseable {
     NodeConnection(ClientConfig config, URI baseUrl) {
         this.config = config;
         this.baseUrl = baseUrl;
+        addresses = new NodeAddresses(config, baseUrl);
     }
 
     boolean isReady() {
@@ -77,7 +80,8 @@ final class NodeConnection implements AutoCloseable {
      * @param failover if null, the request gets a new connection, because a pooled one may be dead
      */
     void sendRequest(Request content, @Nullable Failover failover, BodyReader reader) {
-        HttpRequest.Builder request = createRequest(content.path())
+        NodeAddresses.Target target = addresses.getTarget();
+        HttpRequest.Builder request = createRequest(target, content.path())
                 .header("Authorization", "Bearer " + config.token())
                 .header("Sagaledger-Keep-Alive", "?1")
                 .method(content.method(), content.body());
@@ -101,6 +105,7 @@ final class NodeConnection implements AutoCloseable {
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
             ready = false;
+            tryNextAddress(target);
             throw createUnreachable(exception);
         } catch (SagaledgerException problem) {
             recordProblem(problem);
@@ -143,12 +148,13 @@ final class NodeConnection implements AutoCloseable {
 
     private synchronized HttpClient createHttpClient() {
         try {
-            HttpClient http = config.createHttpClientBuilder()
+            HttpClient http = addresses
+                    .createHttpClientBuilder()
                     .connectTimeout(CONNECT_TIMEOUT)
                     .build();
             httpClients.add(http);
             return http;
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | NoSuchAlgorithmException exception) {
             // Its selector needs file descriptors, which the process may lack for a while.
             throw createUnreachable(exception);
         }
@@ -167,6 +173,14 @@ final class NodeConnection implements AutoCloseable {
         }
     }
 
+    private void tryNextAddress(NodeAddresses.Target failedTarget) {
+        if (addresses.recordConnectFailure(failedTarget)) {
+            synchronized (this) {
+                currentHttpClient = null;
+            }
+        }
+    }
+
     private static SagaledgerException readProblem(int status, InputStream body) throws IOException {
         SagaledgerException problem = SagaledgerException.fromResponse(status, body.readNBytes(MAX_PROBLEM_BYTES));
         // A proxy can answer 503 after it has forwarded the request, so only a node's own 503 rules out an effect.
@@ -177,8 +191,8 @@ final class NodeConnection implements AutoCloseable {
     }
 
     /** Without TLS, HTTP/2 would need an upgrade request, which proxies refuse. */
-    private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(ApiUrls.appendPath(baseUrl, path))
+    private HttpRequest.Builder createRequest(NodeAddresses.Target target, String path) {
+        return HttpRequest.newBuilder(ApiUrls.appendPath(target.url(), path))
                 .version(ApiUrls.usesTls(baseUrl) ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1);
     }
 
@@ -229,7 +243,9 @@ final class NodeConnection implements AutoCloseable {
         }
         probing = true;
         List<Exchange> earlierExchanges = List.copyOf(openExchanges);
-        HttpRequest request = createRequest("/readyz").timeout(PROBE_TIMEOUT).build();
+        NodeAddresses.Target target = addresses.getTarget();
+        HttpRequest request =
+                createRequest(target, "/readyz").timeout(PROBE_TIMEOUT).build();
         var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 // The request's timeout ends at the response head.
                 .orTimeout(2 * PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -243,6 +259,7 @@ final class NodeConnection implements AutoCloseable {
                                 earlierExchanges.stream()
                                         .filter(Exchange::lacksFailover)
                                         .forEach(Exchange::abortExchange);
+                                tryNextAddress(target);
                             } else if (response.statusCode() == 503 && isAnyNodeReady.getAsBoolean()) {
                                 earlierExchanges.forEach(Exchange::startFailover);
                             }

@@ -13,7 +13,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,6 +91,26 @@ class FailoverTest {
             result.join();
 
             assertThat(node.getKeys()).containsExactly("key");
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void doesNotMultiplyAPayrollOnASlowUplink() throws Exception {
+        int transferCount = 3_000;
+        String note = "x".repeat(2_000);
+        try (var node = new MockNode(request -> MockNode.COMPLETED);
+                var firewall = new Firewall(node.getPort());
+                var client = createClient(firewall.getUrl())) {
+            firewall.limitUplink(1_250_000);
+
+            IntStream.range(0, transferCount)
+                    .mapToObj(index -> client.createTransfer(
+                            new NewTransfer("key" + index, 1, 2, 1).withMetadata(Map.of("note", note))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            assertThat(firewall.getUploadedBytes()).isLessThan(3L * transferCount * note.length() / 2);
         }
     }
 

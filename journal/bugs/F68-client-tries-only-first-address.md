@@ -1,0 +1,16 @@
+# F68: The Java client tried only the first address of a host name
+
+Found by a model acting as an independent tester. A command failed although the second address accepted connections.
+
+## Cause
+
+The JDK's `HttpClient` connects only to the first address.
+
+## Fix
+
+After a failed connection or probe, `NodeAddresses` puts the next address into the URL, and the host name into the TLS server name, against which the certificate is checked.
+The JDK does not let a library set the `Host` header, so it then has the address. `AdminClient`, which calls named nodes, still uses the first address.
+
+## Test
+
+`LauncherIT.connectsToTheSecondAddressOfAHostName`.
