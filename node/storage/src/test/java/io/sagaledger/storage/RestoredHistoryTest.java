@@ -11,6 +11,7 @@ import io.sagaledger.storage.backup.OmittedHistory;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveLocation;
+import io.sagaledger.storage.history.ArchivedRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,31 @@ class RestoredHistoryTest {
     }
 
     @Test
+    void indexesUnexpiredKeysOfASegmentWhoseStoredTimeIsTooEarly() throws IOException {
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        List<ArchivedRange> roots = catalog.roots().stream()
+                .map(root -> new ArchivedRange(
+                        root.location(),
+                        root.epoch(),
+                        root.version(),
+                        root.tier(),
+                        root.firstPage(),
+                        root.endPage(),
+                        0,
+                        root.keyCount()))
+                .toList();
+        var misdated = new ArchiveCatalog(catalog.version(), catalog.bounds(), catalog.locations(), roots, 0, null);
+
+        TestReplica restored = restoreReplica(createRestoredCatalog()
+                .computeCatalog(misdated, exportMillis - 10_000, source.cluster::readTimeMillis));
+
+        assertThat(restored.readHistory(reader -> reader.findByKeyHash(
+                                TestReplica.getKeyHash(9 * ENTRIES_PER_SECOND), exportMillis - 10_000)
+                        .size()))
+                .contains(1);
+    }
+
+    @Test
     void namesDamagedOrMissingSegmentWithUnexpiredKeys() throws IOException {
         String key = source.listKeys(".pages").get(40);
         byte[] content = source.store.readObject(key);
@@ -174,7 +200,7 @@ class RestoredHistoryTest {
             source.store.deleteObject(key);
         }
 
-        restoreReplica(createRestoredCatalog().computeCatalog(catalog, NO_CUTOFF))
+        restoreReplica(createRestoredCatalog().computeCatalog(catalog, NO_CUTOFF, source.cluster::readTimeMillis))
                 .verifyHistory();
     }
 
@@ -249,7 +275,8 @@ class RestoredHistoryTest {
 
     private ArchiveCatalog computeCatalog(long keyCutoffMillis) throws IOException {
         try (ShardArchive files = ShardArchive.open(directory, TestCluster.CLUSTER_ID, TestNode.SHARD)) {
-            return createRestoredCatalog().computeCatalog(files.getHistory().catalog(), keyCutoffMillis);
+            return createRestoredCatalog()
+                    .computeCatalog(files.getHistory().catalog(), keyCutoffMillis, source.cluster::readTimeMillis);
         }
     }
 

@@ -7,6 +7,7 @@ import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Retention;
@@ -134,7 +135,9 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                 try (ShardArchive archive = openArchive(shard)) {
                     return shards.get(shard)
                             .computeCatalog(
-                                    archive.getHistory().catalog(), retention.getKeyCutoffMillis(restoreMillis));
+                                    archive.getHistory().catalog(),
+                                    retention.getKeyCutoffMillis(restoreMillis),
+                                    PaymentProtocol.RECORD_TIME_READER);
                 }
             });
             return BlockingTasks.runInParallel(

@@ -1,11 +1,14 @@
 package io.sagaledger.storage.archive;
 
+import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.storage.history.ArchiveBounds;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.ArchiveLocation;
 import io.sagaledger.storage.history.ArchivedRange;
+import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.history.TimeBounds;
 import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
@@ -51,8 +54,9 @@ public final class RestoredCatalog {
      *
      * @param keyCutoffMillis the restored cluster forgets older keys
      */
-    public ArchiveCatalog computeCatalog(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
-        return adaptCatalog(catalog, keyCutoffMillis, this::verifyIndexedPages);
+    public ArchiveCatalog computeCatalog(ArchiveCatalog catalog, long keyCutoffMillis, RecordTimeReader timeReader)
+            throws IOException {
+        return adaptCatalog(catalog, keyCutoffMillis, new TimeBounds(timeReader), this::verifyIndexedPages);
     }
 
     /** Throws like {@link #computeCatalog}, but lists the objects instead of verifying their content. */
@@ -61,6 +65,7 @@ public final class RestoredCatalog {
             adaptCatalog(
                     catalog,
                     keyCutoffMillis,
+                    null,
                     restored -> objects.withLocations(restored)
                             .checkSegmentsExist(
                                     restored,
@@ -70,11 +75,15 @@ public final class RestoredCatalog {
     }
 
     private ArchiveCatalog adaptCatalog(
-            ArchiveCatalog catalog, long keyCutoffMillis, Consumer<ArchiveCatalog> verification) throws IOException {
+            ArchiveCatalog catalog,
+            long keyCutoffMillis,
+            @Nullable TimeBounds timeBounds,
+            Consumer<ArchiveCatalog> verification)
+            throws IOException {
         try {
             long deletedPage = readDeletedPage(catalog);
             ArchiveCatalog restored =
-                    omitDeletedHistory(omitExpiredKeys(catalog, keyCutoffMillis, deletedPage), deletedPage);
+                    omitDeletedHistory(omitExpiredKeys(catalog, keyCutoffMillis, deletedPage, timeBounds), deletedPage);
             verification.accept(restored);
             return restored;
         } catch (ArchiveException error) {
@@ -144,7 +153,9 @@ public final class RestoredCatalog {
         return maxResult;
     }
 
-    private ArchiveCatalog omitExpiredKeys(ArchiveCatalog catalog, long cutoffMillis, long deletedPage) {
+    /** Checks the stored times against the records, unless {@code timeBounds} is null. */
+    private ArchiveCatalog omitExpiredKeys(
+            ArchiveCatalog catalog, long cutoffMillis, long deletedPage, @Nullable TimeBounds timeBounds) {
         ArchiveBounds bounds = catalog.bounds();
         if (bounds.firstIndexedPage() == bounds.releasedPage()) {
             return catalog;
@@ -154,8 +165,15 @@ public final class RestoredCatalog {
                         catalog.roots(),
                         range -> range.endPage() <= bounds.firstIndexedPage() || range.endMillis() < cutoffMillis,
                         deletedPage);
-        return catalog.withBounds(
-                bounds.withFirstIndexedPage(Math.clamp(page, bounds.firstIndexedPage(), bounds.releasedPage())));
+        page = Math.min(page, bounds.releasedPage());
+        ShardObjects source = objects.withLocations(catalog);
+        HistoryView history = HistoryView.createArchivedView(bounds, new ArchiveView(source, catalog, true));
+        while (timeBounds != null
+                && page > Math.max(bounds.firstIndexedPage(), deletedPage)
+                && timeBounds.readUpperBound(history, page) >= cutoffMillis) {
+            page = source.findSegment(catalog, page - 1).firstPage();
+        }
+        return catalog.withBounds(bounds.withFirstIndexedPage(Math.max(page, bounds.firstIndexedPage())));
     }
 
     private void verifyIndexedPages(ArchiveCatalog catalog) {

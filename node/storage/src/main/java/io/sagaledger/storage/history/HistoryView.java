@@ -1,12 +1,14 @@
 package io.sagaledger.storage.history;
 
 import io.sagaledger.storage.block.BlockRecords;
+import io.sagaledger.storage.block.OpenBlock;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files} or, before {@code firstLocalPage}, in {@code archive}. {@code openRecords} follow the pages. */
+/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code localFiles} or, before {@code firstLocalPage}, in {@code archive}. {@code openRecords} follow the pages. */
 public record HistoryView(
-        SegmentFiles files,
+        @Nullable SegmentFiles localFiles,
         long firstPage,
         long endOffset,
         List<HistoryState.SegmentEnd> segmentEnds,
@@ -25,9 +27,26 @@ public record HistoryView(
         this(files, firstPage, endOffset, segmentEnds, buffers, openRecords, firstPage, null);
     }
 
+    /** Returns a view of the pages of {@code bounds} alone, for a reader without a replica. Its last frame can be incomplete. */
+    public static HistoryView createArchivedView(ArchiveBounds bounds, ArchivedPages source) {
+        return new HistoryView(
+                null,
+                bounds.firstPage(),
+                Pages.getStartOffset(bounds.endPage()),
+                List.of(),
+                List.of(),
+                OpenBlock.fromByteArray(new byte[0]).getPrefix(),
+                bounds.endPage(),
+                source);
+    }
+
+    public SegmentFiles files() {
+        return Objects.requireNonNull(localFiles, "the view has only archived pages");
+    }
+
     public HistoryView prependPages(long firstArchivedPage, ArchivedPages source) {
         return new HistoryView(
-                files, firstArchivedPage, endOffset, segmentEnds, buffers, openRecords, firstLocalPage, source);
+                localFiles, firstArchivedPage, endOffset, segmentEnds, buffers, openRecords, firstLocalPage, source);
     }
 
     /** Returns the offset after the last frame in the pages, which is that of the open block. */
@@ -36,7 +55,7 @@ public record HistoryView(
     }
 
     HistoryView dropPagesBefore(long page) {
-        return new HistoryView(files, Math.max(firstPage, page), endOffset, segmentEnds, buffers, openRecords);
+        return new HistoryView(files(), Math.max(firstPage, page), endOffset, segmentEnds, buffers, openRecords);
     }
 
     /** Returns the offset below which retention has dropped the records. */
