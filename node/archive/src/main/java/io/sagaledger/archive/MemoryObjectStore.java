@@ -14,6 +14,7 @@ import org.apache.commons.io.IOUtils;
 public final class MemoryObjectStore implements ObjectStore {
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     private final AtomicLong requestCount = new AtomicLong();
+    private final AtomicLong failedRequestCount = new AtomicLong();
     private volatile BooleanSupplier outage = () -> false;
 
     /** Fails each request for which {@code condition} holds. */
@@ -25,9 +26,14 @@ public final class MemoryObjectStore implements ObjectStore {
         return requestCount.get();
     }
 
+    public long getFailedRequestCount() {
+        return failedRequestCount.get();
+    }
+
     private void beginRequest() throws IOException {
         requestCount.incrementAndGet();
         if (outage.getAsBoolean()) {
+            failedRequestCount.incrementAndGet();
             throw new IOException("injected outage");
         }
     }

@@ -20,6 +20,7 @@ public final class Operation {
     private final long startTime;
     private long endTime = Long.MAX_VALUE;
     private @Nullable Response response;
+    private boolean archiveFaulty;
 
     Operation(Principal principal, Request request, SimulatedNode node, long startTime) {
         this.principal = principal;
@@ -100,6 +101,15 @@ public final class Operation {
     /** Returns the time by which the effect is certain. An unconfirmed write can take effect at any later time. */
     long getEffectDeadline() {
         return isSuccessful() ? endTime : Long.MAX_VALUE;
+    }
+
+    void recordArchiveFault() {
+        archiveFaulty = true;
+    }
+
+    /** Returns whether a request to the archive failed, or threads that read it stalled, before this got {@code ARCHIVE_UNAVAILABLE}. */
+    boolean overlapsArchiveFault() {
+        return archiveFaulty;
     }
 
     void recordResponse(Response newResponse, long time) {

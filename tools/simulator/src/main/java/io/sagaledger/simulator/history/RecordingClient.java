@@ -24,6 +24,7 @@ public final class RecordingClient {
     /** Exceeds the longest timeout of the shard layer. */
     private static final long RESPONSE_TIMEOUT_NANOS = 70 * SECOND;
 
+    private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final Trace trace;
     private final List<Operation> operations = new ArrayList<>();
@@ -31,6 +32,7 @@ public final class RecordingClient {
     private long lastUnknownOutcomeNanos;
 
     public RecordingClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
         scheduler = cluster.getScheduler();
         trace = cluster.getTrace();
     }
@@ -43,8 +45,15 @@ public final class RecordingClient {
         NodeProcess process = node.findProcess();
         if (process != null) {
             trace.recordEvent(TraceEvent.REQUEST_SUBMITTED, operation);
+            long startNanos = scheduler.getNowNanos();
+            long initialFailureCount = cluster.getArchive().getFailedRequestCount();
             process.submitRequest(principal, request, response -> {
                 operation.recordResponse(response, ++logicalTime);
+                if (operation.hasError(ErrorCode.ARCHIVE_UNAVAILABLE)
+                        && (cluster.getArchive().getFailedRequestCount() > initialFailureCount
+                                || haveReadsStalledSince(startNanos))) {
+                    operation.recordArchiveFault();
+                }
                 if (operation.hasError(ErrorCode.OUTCOME_UNKNOWN)) {
                     lastUnknownOutcomeNanos = scheduler.getNowNanos();
                 }
@@ -53,6 +62,12 @@ public final class RecordingClient {
             });
         }
         return operation;
+    }
+
+    private boolean haveReadsStalledSince(long startNanos) {
+        return cluster.getNodes().stream()
+                .map(SimulatedNode::findProcess)
+                .anyMatch(process -> process != null && process.getReadThreads().wasSuspendedSince(startNanos));
     }
 
     long getLastUnknownOutcomeNanos() {

@@ -81,7 +81,9 @@ final class ResponseChecker {
         return switch (problem.code()) {
             case OVERLOADED, NO_QUORUM -> true;
             // The simulated archive has outages, but loses no object.
-            case ARCHIVE_UNAVAILABLE -> !problem.detail().matches(".* is (missing|damaged)|.* has expired .*");
+            case ARCHIVE_UNAVAILABLE ->
+                operation.overlapsArchiveFault()
+                        && !problem.detail().matches(".* is (missing|damaged)|.* has expired .*");
             case CAPACITY_EXCEEDED, QUOTA_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED -> !operation.getPrincipal().isOperator();

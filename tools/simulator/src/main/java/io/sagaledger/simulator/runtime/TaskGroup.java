@@ -18,6 +18,7 @@ public final class TaskGroup {
     private final @Nullable TaskGroup parent;
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private boolean suspended;
+    private long resumeNanos = Long.MIN_VALUE;
     private boolean terminated;
 
     public TaskGroup(Scheduler scheduler, SplittableRandom random, String name) {
@@ -61,7 +62,12 @@ public final class TaskGroup {
         suspended = true;
     }
 
+    public boolean wasSuspendedSince(long startNanos) {
+        return suspended || resumeNanos >= startNanos;
+    }
+
     public void resumeTasks() {
+        resumeNanos = suspended ? scheduler.getNowNanos() : resumeNanos;
         suspended = false;
         deferredTasks.forEach(task -> scheduler.scheduleTask(generateDelayNanos(RESUME_DELAY_NANOS), task));
         deferredTasks.clear();

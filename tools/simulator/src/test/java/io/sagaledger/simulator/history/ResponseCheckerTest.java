@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.model.AccountControls;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -16,6 +18,7 @@ import io.sagaledger.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +56,17 @@ class ResponseCheckerTest {
     @ValueSource(longs = {-30, 60})
     void detectsAmountThatIsCreditedOrHeldTwice(long held) {
         assertThatThrownBy(() -> checkCut(held)).hasMessageStartingWith("P5_CONSERVATION");
+    }
+
+    @Test
+    void permitsAnUnavailableArchiveOnlyDuringItsFault() {
+        var read = new Operation(Principal.OPERATOR, new FindTransfer(PAYER, "key", true), node, 1);
+        read.recordResponse(
+                new Response.Problem(ErrorCode.ARCHIVE_UNAVAILABLE, "archive object 1.pages cannot be read"), 2);
+        assertThatThrownBy(() -> checker.checkResponse(read)).hasMessageStartingWith("VALID_RESPONSE");
+
+        read.recordArchiveFault();
+        assertThatCode(() -> checker.checkResponse(read)).doesNotThrowAnyException();
     }
 
     private static void checkCut(long held) {
