@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,14 +51,14 @@ public interface ShardStore extends HistoryWriter {
      *
      * @param participantId identifies the queue in which the task waits for the archive
      * @param onFailure runs if it meets damaged local data
-     * @param onArchiveFailure gets the reason if it cannot read the archive
+     * @param onArchiveFailure runs if it cannot read the archive, or too many reads wait for that
      */
     <T> void readHistory(
             int participantId,
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Runnable onFailure,
-            Consumer<String> onArchiveFailure);
+            Consumer<Refusal> onArchiveFailure);
 
     default <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
         readHistory(Principal.OPERATOR.participantId(), task, onResult, onFailure, _ -> onFailure.run());

@@ -10,6 +10,7 @@ import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.storage.archive.ArchiveReads;
 import io.sagaledger.storage.archive.ArchiveView;
 import io.sagaledger.storage.archive.Archiver;
@@ -231,7 +232,7 @@ final class FileShardStore implements ShardStore, Closeable {
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Runnable onFailure,
-            Consumer<String> onArchiveFailure) {
+            Consumer<Refusal> onArchiveFailure) {
         ViewReader localReader = createReader(false);
         context.submitRead(() -> {
             try {

@@ -103,7 +103,12 @@ final class ArchivingShard {
         cluster.nodes
                 .getFirst()
                 .store
-                .readHistory(1, task, outcome::set, () -> outcome.set("local failure"), outcome::set);
+                .readHistory(
+                        1,
+                        task,
+                        outcome::set,
+                        () -> outcome.set("local failure"),
+                        refusal -> outcome.set(refusal.detail()));
         cluster.runUntil(() -> outcome.get() != null);
         return outcome.get();
     }

@@ -67,7 +67,11 @@ final class TestCluster {
     }
 
     void scheduleTask(Runnable task) {
-        events.add(new Event(nowNanos + random.nextInt(MAX_TASK_DELAY_NANOS), task));
+        scheduleTask(Duration.ZERO, task);
+    }
+
+    void scheduleTask(Duration delay, Runnable task) {
+        events.add(new Event(nowNanos + delay.toNanos() + random.nextInt(MAX_TASK_DELAY_NANOS), task));
     }
 
     void sendFrame(int sourceNode, int destinationNode, byte[] frame) {

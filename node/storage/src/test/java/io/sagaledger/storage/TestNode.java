@@ -8,6 +8,7 @@ import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
 import io.sagaledger.storage.file.Witness;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -36,6 +37,8 @@ final class TestNode implements Witness, StorageListener {
 
     /** Whether tasks that use the archive never end. */
     boolean archiveHangs;
+
+    Duration archiveLatency = Duration.ZERO;
 
     ArchiveLimits archiveLimits = ArchiveLimits.MAX;
 
@@ -91,7 +94,7 @@ final class TestNode implements Witness, StorageListener {
         Executor executor = cluster::scheduleTask;
         Executor archiveExecutor = task -> {
             if (!archiveHangs) {
-                cluster.scheduleTask(task);
+                cluster.scheduleTask(archiveLatency, task);
             }
         };
         return new StoragePorts(

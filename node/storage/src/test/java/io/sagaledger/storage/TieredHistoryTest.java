@@ -6,8 +6,10 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.storage.archive.ArchiveLimits;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TieredHistoryTest {
@@ -153,7 +156,7 @@ class TieredHistoryTest {
     void servesOneParticipantWhileAnotherFloodsTheArchive() throws IOException {
         archiveEntries();
         AtomicInteger answerCount = new AtomicInteger();
-        List<String> refusals = new ArrayList<>();
+        List<Refusal> refusals = new ArrayList<>();
         for (int index = 0; index < 5_000; index++) {
             shard.cluster
                     .nodes
@@ -170,6 +173,30 @@ class TieredHistoryTest {
 
         assertThat(shard.countRecords(1)).isEqualTo(1);
         assertThat(answerCount.get()).isLessThan(100);
+        assertThat(refusals).extracting(Refusal::kind).containsOnly(Refusal.Kind.OVERLOADED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, OVERLOADED", "60000, ARCHIVE_UNAVAILABLE"})
+    void reportsALongQueueAsOverloadUnlessTheArchiveHangs(long latencyMillis, Refusal.Kind expectedKind)
+            throws IOException {
+        archiveEntries();
+        TestNode node = shard.cluster.nodes.getFirst();
+        node.warnings.clear();
+        node.archiveLatency = Duration.ofMillis(latencyMillis);
+        AtomicInteger answerCount = new AtomicInteger();
+        List<Refusal> refusals = new ArrayList<>();
+        for (int index = 0; index < 1_000; index++) {
+            node.store.readHistory(
+                    2, reader -> reader.findByKeyHash(-5), _ -> answerCount.incrementAndGet(), () -> {}, refusals::add);
+        }
+
+        shard.cluster.runUntil(() -> answerCount.get() + refusals.size() == 1_000);
+
+        assertThat(refusals).extracting(Refusal::kind).containsOnly(expectedKind);
+        assertThat(node.warnings.isEmpty())
+                .as("warnings=%s", node.warnings)
+                .isEqualTo(expectedKind == Refusal.Kind.OVERLOADED);
     }
 
     @Test

@@ -60,7 +60,7 @@ public final class ResultResolver {
                         deferred.task(),
                         next -> resolveResult(participantId, next, isWrite, callback, onResubmit),
                         callback,
-                        reason -> Reply.createRefusal(Refusal.Kind.ARCHIVE_UNAVAILABLE, reason));
+                        refusal -> Reply.createRefusal(refusal.kind(), refusal.detail()));
         }
     }
 
@@ -87,7 +87,7 @@ public final class ResultResolver {
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Consumer<Reply> onFailure,
-            Function<String, Reply> archiveFailureMapper) {
+            Function<Refusal, Reply> archiveFailureMapper) {
         long readId = ++lastReadId;
         openReads.add(readId, onFailure);
         store.readHistory(
@@ -95,7 +95,7 @@ public final class ResultResolver {
                 task,
                 result -> finishRead(readId, () -> onResult.accept(result)),
                 () -> finishRead(readId, () -> onFailure.accept(Reply.Failed.INTERRUPTED)),
-                reason -> finishRead(readId, () -> onFailure.accept(archiveFailureMapper.apply(reason))));
+                refusal -> finishRead(readId, () -> onFailure.accept(archiveFailureMapper.apply(refusal))));
     }
 
     /** Fails the open reads, because a closed store runs no callback. */

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.archive;
 
+import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
@@ -36,10 +37,11 @@ public final class ArchiveReads {
      *
      * @param readFactory runs on the worker when the read leaves the queue, so that a queued read retains no view of the history
      */
-    public void submitRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<String> onFailure) {
+    public void submitRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<Refusal> onFailure) {
         if (openCountsByParticipantId.getOrDefault(participantId, 0) >= MAX_READS_PER_PARTICIPANT) {
-            onFailure.accept(
-                    "%d reads of the caller are already waiting for the archive".formatted(MAX_READS_PER_PARTICIPANT));
+            onFailure.accept(new Refusal(
+                    Refusal.Kind.OVERLOADED,
+                    "%d reads of the caller are already waiting for the archive".formatted(MAX_READS_PER_PARTICIPANT)));
             return;
         }
         var read = new OpenRead(participantId, readFactory, onFailure);
@@ -59,12 +61,14 @@ public final class ArchiveReads {
 
     private final class OpenRead implements ReadScheduler.Read {
         private final long deadlineSecond = currentSecond + TIMEOUT_SECONDS;
+        private final long initialSuccessCount = archive.getReadScheduler().getSuccessCount();
         private final int participantId;
         private final Supplier<Supplier<Runnable>> readFactory;
-        private final Consumer<String> onFailure;
+        private final Consumer<Refusal> onFailure;
         private ReadTracker.@Nullable Generation generation;
+        private long startSecond = deadlineSecond;
 
-        OpenRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<String> onFailure) {
+        OpenRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<Refusal> onFailure) {
             this.participantId = participantId;
             this.readFactory = readFactory;
             this.onFailure = onFailure;
@@ -90,6 +94,7 @@ public final class ArchiveReads {
                 archive.getReadScheduler().removeRead(this);
                 return;
             }
+            startSecond = currentSecond;
             generation = context.readTracker().beginRead();
             Supplier<Runnable> read = readFactory.get();
             context.submitTask(archive.getPorts().readExecutor(), () -> {
@@ -101,17 +106,23 @@ public final class ArchiveReads {
 
         private Runnable runRead(Supplier<Runnable> read) {
             try {
-                return read.get();
+                Runnable callback = read.get();
+                archive.getReadScheduler().recordSuccess();
+                return callback;
             } catch (ArchiveException error) {
                 return () -> reportFailure(error);
             }
         }
 
         void expireRead() {
-            if (archive.getReadScheduler().tryCancelRead(this)) {
+            boolean queued = archive.getReadScheduler().tryCancelRead(this);
+            boolean startedLate = queued || currentSecond - startSecond < TIMEOUT_SECONDS / 2;
+            if (startedLate && archive.getReadScheduler().getSuccessCount() > initialSuccessCount) {
                 // A participant's flood is no failure of the archive, and must not fire its alert.
-                endRead(() -> onFailure.accept(
-                        "the read waited %d s behind other reads of the archive".formatted(TIMEOUT_SECONDS)));
+                endRead(() -> onFailure.accept(new Refusal(
+                        Refusal.Kind.OVERLOADED,
+                        "the read waited behind other reads of the archive, and did not end within %d s"
+                                .formatted(TIMEOUT_SECONDS))));
                 return;
             }
             String message = "the archive did not answer within %d s".formatted(TIMEOUT_SECONDS);
@@ -120,7 +131,7 @@ public final class ArchiveReads {
 
         private void reportFailure(ArchiveException error) {
             archive.reportFailure(context, error);
-            onFailure.accept(Objects.requireNonNull(error.getMessage()));
+            onFailure.accept(new Refusal(Refusal.Kind.ARCHIVE_UNAVAILABLE, Objects.requireNonNull(error.getMessage())));
         }
 
         private void endRead(Runnable callback) {

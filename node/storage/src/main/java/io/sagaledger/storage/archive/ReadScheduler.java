@@ -26,6 +26,7 @@ final class ReadScheduler {
     private record ParticipantReads(SequencedSet<Read> queued, Set<Read> running) {}
 
     private final int maxRunningCount;
+    private long successCount;
 
     /** The participant that started a read least recently is first. */
     private final SequencedMap<Integer, ParticipantReads> readsByParticipantId = new LinkedHashMap<>();
@@ -57,6 +58,15 @@ final class ReadScheduler {
             reads.running().remove(read);
         }
         startReads();
+    }
+
+    synchronized void recordSuccess() {
+        successCount++;
+    }
+
+    /** Returns how many reads the archive has answered, which tells a long queue from a store that hangs. */
+    synchronized long getSuccessCount() {
+        return successCount;
     }
 
     synchronized void removeAbandonedReads() {
