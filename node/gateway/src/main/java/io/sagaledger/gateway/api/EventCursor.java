@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offsets the next history offset of every shard
  * @param historyChecksum combines the checksums of the bytes before {@code offsets}, or is {@code UNKNOWN_CHECKSUM}
+ * @param predatesGenerations whether this cluster issued the cursor in a format without a checksum, so that any generation can have replaced what it covers
  */
-record EventCursor(long[] offsets, int historyChecksum) {
+record EventCursor(long[] offsets, int historyChecksum, boolean predatesGenerations) {
     private static final int FORMAT_VERSION = 3;
 
     /** The released version, which has no {@code historyChecksum}. */
@@ -34,7 +35,7 @@ record EventCursor(long[] offsets, int historyChecksum) {
     /** {@code shardChecksums} are those of the pages that end at {@code offsets}. */
     static EventCursor create(long[] offsets, int[] shardChecksums) {
         boolean known = Arrays.stream(shardChecksums).noneMatch(checksum -> checksum == UNKNOWN_CHECKSUM);
-        return new EventCursor(offsets, known ? Arrays.hashCode(shardChecksums) | 1 : UNKNOWN_CHECKSUM);
+        return new EventCursor(offsets, known ? Arrays.hashCode(shardChecksums) | 1 : UNKNOWN_CHECKSUM, false);
     }
 
     String encodeCursor(HistoryOrigin origin) {
@@ -70,7 +71,8 @@ record EventCursor(long[] offsets, int historyChecksum) {
             // Level 1 issued offset 0 for "the oldest record", without saying which that was. Only the start of the
             // history is certain to skip nothing.
             Arrays.setAll(offsets, shard -> Math.max(offsets[shard], FIRST_OFFSET));
-            return new EventCursor(offsets, historyChecksum);
+            return new EventCursor(
+                    offsets, historyChecksum, version == LEVEL1_FORMAT_VERSION && issuerId.equals(origin.clusterId()));
         } catch (IllegalArgumentException | MalformedDataException exception) {
             throw createViolation();
         }

@@ -6,6 +6,7 @@ import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
@@ -70,6 +71,15 @@ final class EventStreamOpener {
                 context.gateway().settings().createRefreshRequest(),
                 response ->
                         context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
+        if (resumedCursor != null && resumedCursor.predatesGenerations()) {
+            sendProbe(new GetAudit(false), response -> {
+                if (!((Response.Audit) response).losses().gaps().isEmpty()) {
+                    failure = Fields.createViolation(
+                            Field.CURSOR,
+                            "was issued by 0.1.0, and may cover writes that a recovery without all sites lost; use no cursor");
+                }
+            });
+        }
         IntStream.range(0, endOffsets.length).forEach(shard -> {
             sendProbe(ListEvents.createEndQuery(shard), response -> {
                 endOffsets[shard] = ((Response.EventPage) response).nextOffset();
