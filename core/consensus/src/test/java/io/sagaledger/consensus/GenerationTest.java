@@ -1,6 +1,7 @@
 package io.sagaledger.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.codec.ByteWriter;
 import java.util.ArrayList;
@@ -12,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Recoveries that finish without every site, and the return of the absent sites. */
 class GenerationTest {
@@ -305,5 +308,44 @@ class GenerationTest {
                 new ArrayList<>(members.getFirst().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE));
         members.getFirst().fencedReplicas.forEach(fenced -> keptEntries.addAll(fenced.entries()));
         assertThat(keptEntries).map(EntryId::of).contains(EntryId.of(acknowledged));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K19", withExceptions = MultipleFailuresError.class)
+    void resumesAfterThreeSitesReboot() {
+        checkResumptionWithoutTwoSites(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K19", withExceptions = MultipleFailuresError.class)
+    void resumesAfterOneRebootWhileTwoSitesAreAway() {
+        checkResumptionWithoutTwoSites(1);
+    }
+
+    private void checkResumptionWithoutTwoSites(int rebootCount) {
+        cluster.commitEntries(0, 5);
+        members.subList(3, 5).forEach(TestNode::crashProcess);
+        members.subList(0, rebootCount).forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+
+        cluster.runFor(30_000);
+
+        int owner = cluster.findOwner(0);
+        assertAll(() -> assertThat(owner).isNotEqualTo(NodeIds.NONE));
+    }
+
+    /** The entry is on sites 0 to 2. Site 2 returns from a machine snapshot, which looks like a reboot. */
+    @Test
+    void waitsAfterARebootThatHidesTheLossOfAnEntryWhileTwoSitesAreAway() {
+        TestDisk oldCopy = members.get(2).disk.copyAfterCrash(0);
+        commitOnFirstThreeSites(5);
+        members.subList(0, 2).forEach(TestNode::crashProcess);
+        cluster.healNetwork();
+        members.get(2).restartWithDisk(oldCopy, DiskState.UNVERIFIED);
+
+        cluster.runFor(30_000);
+
+        assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
+        members.subList(0, 2).forEach(TestNode::startProcess);
+        checkProgress();
     }
 }

@@ -5,6 +5,7 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Two clusters continue the same empty log. The first stands for the entries that the second has lost. */
 class LostIdentifierTest {
@@ -55,6 +58,18 @@ class LostIdentifierTest {
                 .isGreaterThan(lostTokens.getLast().tokenId());
         assertThat(recovered.getOwner(0).machine.getSettings().version())
                 .isGreaterThan(lost.getOwner(0).machine.getSettings().version());
+    }
+
+    /** The lost generation's clocks were an hour ahead, and the surviving one starts when the corrected clocks show the same time. */
+    @Test
+    @ExpectedToFail(value = "K10", withExceptions = MultipleFailuresError.class)
+    void issuesNoIdentifierOfALostGenerationWhoseClocksWereAhead() {
+        Principal lostToken = recoverCluster(FeatureLevel.LATEST, GENERATION).createParticipant("lost", null);
+
+        Principal newToken =
+                recoverCluster(FeatureLevel.LATEST, GENERATION + 10).createParticipant("new", null);
+
+        assertAll(() -> assertThat(newToken.participantId()).isNotEqualTo(lostToken.participantId()));
     }
 
     @Test

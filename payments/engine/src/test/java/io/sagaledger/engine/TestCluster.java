@@ -154,8 +154,12 @@ final class TestCluster {
 
     /** Discards the messages between the shards of {@link #PAYER} and {@link #PAYEE}, and reconciles the two as their owners would. */
     void reconcileShards() {
-        for (int shard : new int[] {0, 1}) {
-            int peer = 1 - shard;
+        reconcileShards(0, 1);
+    }
+
+    void reconcileShards(int firstShard, int secondShard) {
+        for (int shard : new int[] {firstShard, secondShard}) {
+            int peer = firstShard + secondShard - shard;
             TestReplica owner = owners.get(shard);
             owner.outbox.removeIf(message -> message.destination() == peer);
             for (long startMillis = 0; startMillis != ChannelReconciler.END_OF_TIME; ) {

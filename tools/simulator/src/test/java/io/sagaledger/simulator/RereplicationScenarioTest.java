@@ -1,6 +1,7 @@
 package io.sagaledger.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Response;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class RereplicationScenarioTest {
     private static final long DELAY_NANOS = SimulatedCluster.REREPLICATION_DELAY.toNanos();
@@ -134,6 +137,38 @@ class RereplicationScenarioTest {
                 assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
+    void resumesAfterRebootDuringRereplicationWhileTheSourceStaysDown() {
+        checkResumptionAfterAnnouncement(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
+    void resumesAfterRebootDuringRereplicationAndARestartOfTheDestination() {
+        checkResumptionAfterAnnouncement(true);
+    }
+
+    private static void checkResumptionAfterAnnouncement(boolean restartsDestination) {
+        Scenario scenario = createScenario(Scenario.TWO_NODES_PER_SITE);
+        scenario.getNodes("s1n2", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
+        runUntilMap(scenario, "s1n1", map -> !map.moves().isEmpty());
+        scenario.runFor(250 * Nanos.MILLISECOND);
+        scenario.getNode("s2n2").losePower();
+        scenario.runFor(Nanos.SECOND);
+        scenario.getNode("s2n2").startProcess();
+        if (restartsDestination) {
+            scenario.getNode("s1n1").crashProcess();
+            scenario.getNodes("s1n1", "s1n2").forEach(SimulatedNode::startProcess);
+        }
+
+        scenario.runFor(30 * Nanos.SECOND);
+
+        List<Integer> blockedShards = scenario.getNode("s2n2").findProcess().listBlockedRecoveries();
+        scenario.close();
+        assertAll(() -> assertThat(blockedShards).isEmpty());
     }
 
     /** The shard that stores the cluster map is the blocked one, so it cannot commit the return to the source. */

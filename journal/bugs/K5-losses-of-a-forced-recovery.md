@@ -1,0 +1,38 @@
+# K5: What a forced recovery loses without a repair
+
+Admitted in [transfer-groups.md](../transfer-groups.md), [channel-reconciliation.md](../channel-reconciliation.md), [loss-repair.md](../loss-repair.md) and
+[event-cursors.md](../event-cursors.md). Each of the six parts was reproduced. One is fixed, and five are open, with expected failures in `UnrepairedLossTest`.
+
+## An old cursor skips events (fixed)
+
+A cursor of 0.1.0 has no checksum, so new transfers at its offsets were skipped. It now gets 400 once any shard has started a generation, even one that lost nothing. Opening a
+stream with such a cursor costs one audit. `ReleasedCursorTest` shows it.
+
+A newer cursor has one checksum for all shards, and none if retention has deleted the 256 bytes before any of its offsets. Such a cursor is not checked. That was
+read in the code and not run. A checksum per shard needs a format that the gateways of 0.3.0 refuse.
+
+## Three parts that no fix can remove
+
+In each, a run with the lost write and a run without it leave the same bytes on every remaining disk, so no recovery can treat them differently. Recording
+every write on a second shard would only move the limit, because a forced recovery can roll back that shard too.
+
+| Part | Test | Way out |
+|---|---|---|
+| A lost transfer within one shard is not listed | `listsALostTransferWithinOneShard` | The audit lists the shard and the interval. Participants retry their transfers of that time. |
+| A bank that was asked to approve a wholly lost transfer gets no `cancel` | `cancelsTheApprovalRequestOfALostTransfer` | The bank reads or retries each transfer of that interval that has no outcome. |
+| A group is partly paid after its coordinator lost it | `paysAllLegsOrNoneOfAGroupThatItsCoordinatorLost` | A retry with its key pays the rest. |
+
+The surviving leg of a group shows that others existed, but not their terms, and reversing it would debit a payee that was told `credited`.
+A group whose coordinator lost only the commit no longer expires during the reconciliation; see [F23](F23-credited-transfer-is-compensated.md).
+
+## The issuance cap is inexact (open, not attempted)
+
+The control shard loses a grant and makes it again, so more than 2^53 - 1 of a currency can be issued (`keepsTheIssuanceCapAfterTheControlShardLostAGrant`). Nothing is
+granted until a shard has issued 2^52 divided by the shard count, which is 7.5 x 10^13 minor units with 60 shards. A fix needs running totals of the allowance in each channel, as
+fees have. That changes the snapshots and the findings, and the totals of an existing cluster are unknown while a grant is in transit.
+
+## A lost credit is listed instead of repeated (open, not attempted)
+
+A shard remembers 65,536 accounts that are newer than its recent generations. Beyond that it cannot tell the payee from a new account with its id, and refuses the
+repetition (`repeatsALostCreditAfterManyNewAccounts`). No money is wrong: the audit lists the credit, and `audit resolve` books it. A fix needs a creation time in every
+account row, or a record without a limit, and either changes the snapshots.
