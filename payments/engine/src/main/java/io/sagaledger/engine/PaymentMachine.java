@@ -8,6 +8,7 @@ import io.sagaledger.engine.handler.BranchCaptures;
 import io.sagaledger.engine.handler.Caller;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
+import io.sagaledger.engine.handler.SuspensionBarrier;
 import io.sagaledger.engine.handler.TransferGroups;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
@@ -164,14 +165,21 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case StepRequest request -> engine.applyRequest(sourceShard, request);
             case Message.ForStep reply -> engine.applyReply(sourceShard, (StepReply) reply);
             case Message.ForGroup group -> groups.applyMessage(sourceShard, (GroupMessage) group);
-            case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
-            case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
+            case Message.SettingsChange(Request.SettingsWrite write) -> {
+                new SuspensionBarrier(state).onSettingsChange(write);
+                state.settings.applyChange(write);
+            }
+            case Message.SettingsSnapshot(Settings snapshot) -> {
+                new SuspensionBarrier(state).onSettingsSnapshot(snapshot);
+                state.settings.applySnapshot(snapshot);
+            }
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.RepeatCredit(Losses.Transfer credit) -> creditRepeater.applyRequest(credit);
             case Message.RepeatResult result -> creditRepeater.applyResult(result);
             case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);
             case Message.QuotaGrant grant -> state.quotaAllowances.applyGrant(grant);
             case Message.QuotaRecall recall -> state.quotaAllowances.applyRecall(recall);
+            case Message.QuotaActivity activity -> state.quotaPools.applyActivity(activity);
             case Message.QuotaReturn returned -> state.quotaPools.applyReturn(sourceShard, returned);
             case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
                 state.getIssuancePool(claim.currency()).applyRequest(sourceShard, claim, withSurplus);

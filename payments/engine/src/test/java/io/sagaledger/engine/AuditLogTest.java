@@ -66,6 +66,18 @@ class AuditLogTest {
     }
 
     @Test
+    void recordsARetriedAccountCreationOnce() {
+        var creation = new CreateAccount(TestCluster.findAccountId(shard, 500), "EUR", null, 70, Limits.NONE);
+
+        Response account = cluster.awaitResponse(ADMIN, creation);
+
+        assertThat(cluster.awaitResponse(ADMIN, creation)).isEqualTo(account);
+        assertThat(readRecords(ListAuditLog.NEWEST).records())
+                .extracting(record -> record.action().name())
+                .containsExactly("create_account");
+    }
+
+    @Test
     void keepsRecordsAndEntriesApart() {
         cluster.awaitResponse(ADMIN, new Deposit(PAYER, "first", 1));
         cluster.awaitResponse(ADMIN, new Deposit(PAYER, "second", 1));

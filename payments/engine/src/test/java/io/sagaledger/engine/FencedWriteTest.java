@@ -102,11 +102,11 @@ class FencedWriteTest {
     @Test
     void appliesOnlyRestrictionsWhenTheParticipantsDiskShareIsFull() {
         cluster.submitRequest(new SetCapacity(0, new ShardCapacity(1 << 30, 1 << 20, 0, 1_000)));
-        long historyOffset = cluster.getOwner(0).history.getNextOffset();
         Limits limits = new Limits(5, 50);
 
         cluster.submitRequest(bank, fenceWrite(FREEZE, "freeze"));
         cluster.submitRequest(bank, fenceWrite(new UpdateAccount(PAYER, null, limits), "tighten"));
+        long historyOffset = cluster.getOwner(0).history.getNextOffset();
 
         assertProblem(cluster.submitRequest(bank, fenceWrite(REOPEN, "reopen")), ErrorCode.CAPACITY_EXCEEDED);
         assertProblem(
@@ -121,6 +121,37 @@ class FencedWriteTest {
                 .as("refusal before the log")
                 .isNotNull();
         assertThat(owner.checkCapacity(bank, fenceWrite(FREEZE, "freeze"), 0)).isNull();
+    }
+
+    @Test
+    void appliesAKeyedRestrictionOnceWhenTheParticipantsDiskShareIsFull() {
+        cluster.submitRequest(new SetCapacity(0, new ShardCapacity(1 << 30, 1 << 20, 0, 1_000)));
+        cluster.submitRequest(bank, fenceWrite(FREEZE, "freeze"));
+        cluster.submitRequest(bank, fenceWrite(REOPEN, null));
+
+        cluster.submitRequest(bank, fenceWrite(FREEZE, "freeze"));
+
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.OPEN);
+    }
+
+    @Test
+    void boundsTheKeysOfRestrictionsBeyondTheDiskShare() {
+        cluster.submitRequest(new SetCapacity(0, new ShardCapacity(1 << 30, 1 << 20, 0, 1_000)));
+        long historyOffset = cluster.getOwner(0).history.getNextOffset();
+
+        cluster.applyEntry(0, replica -> {
+            for (int index = 0; index < 10_000; index++) {
+                replica.machine.applyWrite(bank, fenceWrite(FREEZE, "k".repeat(200) + index), false);
+            }
+        });
+        cluster.submitRequest(bank, fenceWrite(REOPEN, null));
+
+        assertThat(cluster.getOwner(0).history.getNextOffset() - historyOffset).isLessThan(1 << 20);
+        assertProblem(cluster.submitRequest(bank, fenceWrite(FREEZE, "refused")), ErrorCode.CAPACITY_EXCEEDED);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.OPEN);
+        assertThat(cluster.submitRequest(bank, fenceWrite(FREEZE, null))).isInstanceOf(Response.Account.class);
+        cluster.advanceTime(Duration.ofHours(2).toMillis());
+        assertThat(cluster.submitRequest(bank, fenceWrite(FREEZE, "refused"))).isInstanceOf(Response.Account.class);
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -112,12 +113,16 @@ class ParticipantControlTest {
         List<GroupLeg> legs = List.of(
                 new GroupLeg(0, PAYER, PAYEE, 10, "EUR", north.participantId()),
                 new GroupLeg(1, PAYER, PAYEE, 20, "EUR", north.participantId()));
-        cluster.runSaga(new CreateTransferGroup("group", legs, TestCluster.TIMEOUT_MILLIS, null, Metadata.EMPTY));
+        Response.Transfer firstLeg = cluster.runSaga(
+                new CreateTransferGroup("group", legs, TestCluster.TIMEOUT_MILLIS, null, Metadata.EMPTY));
         List<ApprovalTask> requests = List.copyOf(cluster.getOwner(0).tasks);
         approveCredit(requests.getFirst().id());
         setStatus("south", ParticipantStatus.SUSPENDED);
 
-        assertThat(approveCredit(requests.getLast().id()).reason()).isEqualTo(Reason.PAYEE_SUSPENDED);
+        assertThat(approveCredit(requests.getLast().id()).reason()).isEqualTo(Reason.GROUP_FAILED);
+        var group = (Response.GroupStatus) cluster.submitRequest(
+                new GetTransferGroup(firstLeg.attributes().group().groupId(), true, true));
+        assertThat(group.reason()).isEqualTo(Reason.PAYEE_SUSPENDED);
         cluster.assertBalances(PAYER, 1_000, 0);
     }
 

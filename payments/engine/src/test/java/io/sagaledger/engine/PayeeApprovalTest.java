@@ -193,17 +193,7 @@ class PayeeApprovalTest {
                         .id(),
                 true,
                 1));
-        var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
-        cluster.applyEntry(0, replica -> {
-            for (int index = 0; index < OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT / 2_500; index++) {
-                replica.machine.applyWrite(
-                        sender,
-                        createRequest("key" + index, SAME_SHARD_PAYEE, 1, false).withOptions(null, attributes),
-                        false);
-            }
-        });
-        cluster.advanceTime(TIMEOUT_MILLIS);
-        cluster.expireSagas();
+        exceedNoticeByteLimit();
 
         Response.Transfer refused = cluster.getTransfer(startTransfer("refused"));
         assertThat(refused.reason()).isEqualTo(Reason.PAYEE_DECLINED);
@@ -224,6 +214,21 @@ class PayeeApprovalTest {
                                 false)));
         assertThat(owner.machine.listEndpointCalls()).containsExactly(notices.getLast());
         assertThat(cluster.getTransfer(startTransfer("asked")).state()).isEqualTo(TransferState.APPROVING);
+    }
+
+    @Test
+    void asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit() {
+        Principal other = cluster.createParticipant("other", null);
+        long otherPayer = TestCluster.findAccountId(0, 500);
+        cluster.createAccount(otherPayer, "other", 0);
+        cluster.runSaga(createRequest("funding", otherPayer, 5, false));
+        exceedNoticeByteLimit();
+
+        var transfer = (Response.Transfer) cluster.submitRequest(
+                other, new CreateTransfer(otherPayer, "key", SAME_SHARD_PAYEE, 1, TIMEOUT_MILLIS, null, false, true));
+
+        assertThat(transfer.state()).isEqualTo(TransferState.APPROVING);
+        assertThat(cluster.getTransfer(startTransfer("refused")).reasonCode()).isEqualTo("AB08");
     }
 
     @Test
@@ -290,6 +295,20 @@ class PayeeApprovalTest {
                 .map(ApprovalTask.class::cast)
                 .map(task -> task.id() + " " + task.type())
                 .containsExactly(id + " CREDIT_NOTICE");
+    }
+
+    private void exceedNoticeByteLimit() {
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
+        cluster.applyEntry(0, replica -> {
+            for (int index = 0; index < OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT / 2_500; index++) {
+                replica.machine.applyWrite(
+                        sender,
+                        createRequest("key" + index, SAME_SHARD_PAYEE, 1, false).withOptions(null, attributes),
+                        false);
+            }
+        });
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
     }
 
     private void setUrls(String participant, String approvalUrl, String creditApprovalUrl) {

@@ -17,6 +17,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
@@ -132,6 +133,56 @@ class QuotaTest {
                                 cluster.getOwner(shard).machine.getStatistics().accounts())
                         .sum())
                 .isEqualTo(quota);
+    }
+
+    /**
+     * As many clients as the quota allows each have one hold at a time, on a random shard, so no denial is right. Each seed orders their
+     * attempts and the messages differently.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void neverDeniesClientsThatStayWithinTheQuota(int quota) {
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            TestCluster cluster = new TestCluster(100);
+            Principal bank = cluster.createParticipant("bank", null);
+            for (int shard = 0; shard < 3; shard++) {
+                cluster.createAccount(GroupFixture.PAYERS[shard], "bank", 100);
+                cluster.createAccount(GroupFixture.PAYEES[shard], null, 0);
+            }
+            setQuotas(cluster, new Quotas(Quotas.UNLIMITED, quota));
+            int[] shards = new int[quota];
+            Response[] holds = new Response[quota];
+            int endedCount = 0;
+            for (int step = 0; step < 3_000; step++) {
+                int client = random.nextInt(quota);
+                if (random.nextInt(4) > 0) {
+                    cluster.deliverMessage(random.nextInt(TestCluster.SHARDING.getGroupCount()));
+                } else if (holds[client] instanceof Response.Transfer hold) {
+                    cluster.submitRequest(new RejectHold(hold.id()));
+                    holds[client] = null;
+                    shards[client] = random.nextInt(3);
+                    endedCount++;
+                } else {
+                    cluster.advanceTime(20);
+                    holds[client] = cluster.submitRequest(
+                            bank,
+                            new CreateTransfer(
+                                    GroupFixture.PAYERS[shards[client]],
+                                    "key" + step,
+                                    GroupFixture.PAYEES[shards[client]],
+                                    1,
+                                    1_000_000,
+                                    null,
+                                    true,
+                                    true));
+                    assertThat(holds[client] instanceof Response.Problem)
+                            .as("seed=%d step=%d has response=%s", seed, step, holds[client])
+                            .isFalse();
+                }
+            }
+            assertThat(endedCount).as("seed=%d", seed).isGreaterThan(20);
+        }
     }
 
     private static CreateAccount createAccount(long id) {

@@ -9,6 +9,8 @@ import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.ParticipantControls;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -36,13 +38,17 @@ import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferGroupTest {
@@ -267,6 +273,70 @@ class TransferGroupTest {
         assertThat(fixture.listLegs(open)).extracting(Response.Transfer::reason).containsOnly(Reason.EXPIRED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,0", "0,2", "1,0", "1,1", "1,2"})
+    void namesTheFirstLegThatWasNotReadyWhicheverTimerFiresFirst(int firstUnreadyIndex, int firstExpiringShard) {
+        Response.GroupStatus open = startApprovingGroup();
+        cluster.awaitResponse(
+                fixture.bank, new SubmitVerdict(open.legIds().get(1 - firstUnreadyIndex), true, cluster.getEpoch()));
+        cluster.advanceTime(TestCluster.TIMEOUT_MILLIS);
+        cluster.applyEntry(firstExpiringShard, replica -> replica.machine.applyTimers(cluster.getEpoch(), 1));
+
+        assertOutcome(fixture.awaitOutcome(open.id()), Reason.EXPIRED, firstUnreadyIndex);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bank,PAYER_SUSPENDED", "shop,PAYEE_SUSPENDED"})
+    void abortsAnUndecidedGroupWithAHeldLegOfASuspendedParticipant(String participant, Reason expectedReason) {
+        fixture = new GroupFixture();
+        cluster = fixture.cluster;
+        cluster.createParticipant("slow", "http://slow.example/approve");
+        cluster.createAccount(900, "slow", 100);
+        cluster.createAccount(901, null, 0);
+        var firstLeg = (Response.Transfer)
+                cluster.submitRequest(fixture.createRequest("key", PAYERS[0], PAYEES[1], 10, 900, 901, 10));
+        cluster.deliverAllMessages();
+        var open = (Response.GroupStatus) cluster.submitRequest(
+                new GetTransferGroup(firstLeg.attributes().group().groupId(), false, true));
+        assertThat(fixture.listLegs(open))
+                .extracting(Response.Transfer::state)
+                .containsExactly(TransferState.HELD, TransferState.APPROVING);
+
+        cluster.changeSettings(createSuspension(participant));
+        cluster.awaitResponse(
+                Principal.OPERATOR, new SubmitVerdict(open.legIds().getLast(), true, cluster.getEpoch()));
+
+        assertOutcome(
+                (Response.GroupStatus) cluster.submitRequest(new GetTransferGroup(open.id(), false, true)),
+                expectedReason,
+                0);
+        assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+    }
+
+    /** Each seed delivers the messages of a group and of a suspension in another order. */
+    @Test
+    void creditsNothingAfterASuspensionIsAcknowledged() {
+        Set<TransferState> outcomes = EnumSet.noneOf(TransferState.class);
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            fixture = new GroupFixture();
+            cluster = fixture.cluster;
+            TransferId groupId = fixture.startGroup("key", THREE_SHARDS);
+            random.ints(random.nextInt(60), 0, 3).forEach(cluster::deliverMessage);
+
+            CompletableFuture<Response> suspension = cluster.startRequest(Principal.OPERATOR, createSuspension("shop"));
+            for (int turn = 0; !suspension.isDone(); turn++) {
+                assertThat(turn).as("seed=%d", seed).isLessThan(10_000);
+                cluster.deliverMessage(random.nextInt(TestCluster.SHARDING.getGroupCount()));
+            }
+            List<Long> acknowledgedBalances = fixture.listBalances(PAYEES);
+            outcomes.add(fixture.awaitOutcome(groupId).state());
+
+            assertThat(fixture.listBalances(PAYEES)).as("seed=%d", seed).isEqualTo(acknowledgedBalances);
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder(TransferState.COMPLETED, TransferState.COMPENSATED);
+    }
+
     @Test
     void expiresAGroupWhoseLastVoteArrivesAtItsDeadline() {
         Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
@@ -413,6 +483,16 @@ class TransferGroupTest {
                 .hasSizeGreaterThan(30)
                 .extracting(id -> fixture.awaitOutcome(id).state())
                 .containsOnly(TransferState.COMPLETED);
+    }
+
+    private static PutParticipant createSuspension(String name) {
+        return new PutParticipant(
+                name,
+                Patch.ofAbsent(),
+                Patch.ofAbsent(),
+                "secret",
+                Patch.ofAbsent(),
+                new ParticipantControls.Change(ParticipantStatus.SUSPENDED, null));
     }
 
     private Response.GroupStatus startApprovingGroup() {

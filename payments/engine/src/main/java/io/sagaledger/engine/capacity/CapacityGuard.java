@@ -46,6 +46,9 @@ public final class CapacityGuard {
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
 
+    /** The recent history that the keys of a participant's restrictions may add beyond its share: over 5,000 with a UUID as the key. */
+    private static final long RESTRICTION_RESERVE_BYTES = 1 << 20;
+
     /** Bounds the branches of one participant that a multi-account read copies on the apply thread. */
     private static final long MAX_GROUP_BYTES = 32 << 20;
 
@@ -60,6 +63,7 @@ public final class CapacityGuard {
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
     private final RecentHistory recentHistory = new RecentHistory();
+    private final RecentHistory recentRestrictions = new RecentHistory();
     private ShardCapacity capacity = ShardCapacity.UNLIMITED;
 
     public CapacityGuard(
@@ -218,15 +222,22 @@ public final class CapacityGuard {
     }
 
     /**
-     * Returns whether another saga may ask the credit endpoint of {@code participantId}, which adds a notice later. Other participants cause
+     * Returns whether another saga of {@code payerParticipantId} may ask the credit endpoint of {@code participantId}, which adds a notice later. Other participants cause
      * those notices, so they have a share of their own and never refuse the participant's outgoing payments.
      */
-    public boolean hasPayeeNoticeCapacity(int participantId) {
-        return !notices.isBacklogged(ApprovalRole.PAYEE, participantId)
-                && notices.getBytes(ApprovalRole.PAYEE, participantId)
-                        <= Math.max(
-                                getUnallocatedSagaBytes(),
-                                Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
+    public boolean hasPayeeNoticeCapacity(int payerParticipantId, int participantId) {
+        boolean chargesPayer = context.getRules().chargesNoticesToPayers();
+        if (notices.isBacklogged(ApprovalRole.PAYEE, participantId)
+                && (!chargesPayer || notices.exceedsPayerShare(payerParticipantId, participantId))) {
+            return false;
+        }
+        long ownBytes = chargesPayer
+                ? notices.getPayerBytes(payerParticipantId, participantId)
+                : notices.getBytes(ApprovalRole.PAYEE, participantId);
+        return ownBytes
+                <= Math.max(
+                        getUnallocatedSagaBytes(),
+                        Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
     }
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
@@ -270,6 +281,17 @@ public final class CapacityGuard {
         if (context.getRules().countsRecentHistory()) {
             recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
         }
+    }
+
+    /** Returns whether {@code participantId} may store the key of a restriction although {@link #checkHistory} has refused it. */
+    public boolean hasRestrictionReserve(int participantId) {
+        return recentRestrictions.getBytes(participantId, context.getTimeMillis()) < RESTRICTION_RESERVE_BYTES;
+    }
+
+    /** Counts a key of {@code keyBytes} that passed {@link #hasRestrictionReserve}. */
+    public void recordRestriction(int participantId, int keyBytes) {
+        recentRestrictions.advanceTime(context.getTimeMillis());
+        recentRestrictions.addBytes(participantId, HISTORY_BYTES + keyBytes);
     }
 
     private static boolean hasShare(Principal principal, long ownAmount, long freeAmount) {
@@ -317,10 +339,16 @@ public final class CapacityGuard {
     public void writeTo(ByteWriter writer) {
         capacity.writeTo(writer);
         recentHistory.writeTo(writer);
+        if (context.getRules().storesRestrictionKeys()) {
+            recentRestrictions.writeTo(writer);
+        }
     }
 
     public void restore(ByteReader reader) {
         capacity = ShardCapacity.readFrom(reader);
         recentHistory.restore(reader);
+        if (context.getRules().storesRestrictionKeys()) {
+            recentRestrictions.restore(reader);
+        }
     }
 }

@@ -70,6 +70,9 @@ public final class QuotaAllowances {
 
         long groupDenialEndMillis;
 
+        /** Whether a write was admitted since the latest request. It may be the one that asked, so a denial proves no excess. */
+        boolean isRequestObsolete;
+
         Allowance(QuotaId id) {
             this.id = id;
         }
@@ -85,6 +88,9 @@ public final class QuotaAllowances {
                 writer.writeVarLong(deniedGroupUsage);
                 writer.writeVarLong(groupDenialEndMillis);
             }
+            if (rules.deniesQuotasExactly()) {
+                writer.writeBoolean(isRequestObsolete);
+            }
         }
 
         static Allowance readFrom(ByteReader reader, LevelRules rules) {
@@ -98,6 +104,7 @@ public final class QuotaAllowances {
                 allowance.deniedGroupUsage = reader.readVarLong();
                 allowance.groupDenialEndMillis = reader.readVarLong();
             }
+            allowance.isRequestObsolete = rules.deniesQuotasExactly() && reader.readBoolean();
             return allowance;
         }
     }
@@ -131,6 +138,7 @@ public final class QuotaAllowances {
         Allowance allowance = getAllowance(new QuotaId(participantId, resource, participant.quotasVersion()));
         long usage = getUsage(allowance.id);
         if (usage + count <= allowance.maxUsage) {
+            allowance.isRequestObsolete = context.getRules().deniesQuotasExactly();
             if (allowance.phase == Phase.GRANTED && count >= allowance.requestedCount) {
                 enterPhase(allowance, Phase.IDLE);
             }
@@ -152,6 +160,7 @@ public final class QuotaAllowances {
             // An answer does not name its request, so a repeated request has the same count.
             if (allowance.phase != Phase.REQUESTED) {
                 allowance.requestedCount = count;
+                allowance.isRequestObsolete = false;
             }
             enterPhase(allowance, Phase.REQUESTED);
             sendToPool(new Message.QuotaRequest(allowance.id, allowance.requestedCount));
@@ -168,6 +177,8 @@ public final class QuotaAllowances {
         allowance.maxUsage = grant.maxUsage();
         if (grant.maxUsage() > 0) {
             enterPhase(allowance, Phase.GRANTED);
+        } else if (allowance.isRequestObsolete) {
+            enterPhase(allowance, Phase.IDLE);
         } else if (allowance.requestedCount == 1) {
             enterPhase(allowance, Phase.DENIED);
         } else {
@@ -181,6 +192,9 @@ public final class QuotaAllowances {
     public void applyRecall(Message.QuotaRecall recall) {
         Allowance allowance = getAllowance(recall.id());
         long usage = getUsage(recall.id());
+        if (allowance.maxUsage > 0 && context.getRules().deniesQuotasExactly()) {
+            sendToPool(new Message.QuotaActivity(recall.id(), recall.round()));
+        }
         allowance.maxUsage = isInPhase(allowance, Phase.GRANTED, ANSWER_LIFETIME_MILLIS)
                 ? Math.min(allowance.maxUsage, usage + allowance.requestedCount)
                 : 0;

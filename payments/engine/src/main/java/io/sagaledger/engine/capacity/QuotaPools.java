@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The control shard's record of the {@link QuotaAllowances} of each quota. When they reach the quota, or are unknown, it recalls all of
- * them, and denies a request only if the shards' actual usage leaves nothing. The shards report at different times, so the first
- * recall can count both a saga and its successor; a denial therefore takes a second one.
+ * them, and denies a request only if the shards' actual usage leaves nothing. The shards report at different times, so a recall can count
+ * both a saga and its successor. A denial therefore takes a recall that began after the request, and in which no shard had an allowance:
+ * usage then only falls, so it was at least the sum of the reports when that recall began.
  */
 public final class QuotaPools {
     /** A forced recovery can lose a part of a recall. */
@@ -51,6 +52,9 @@ public final class QuotaPools {
         /** Identifies the latest recall; 0 before the first. */
         long recallCount;
 
+        /** Whether a shard may have raised its usage since the latest recall began. */
+        boolean isUsageRising;
+
         Pool(QuotaId id, long[] maxUsages) {
             this.id = id;
             this.maxUsages = maxUsages;
@@ -71,6 +75,9 @@ public final class QuotaPools {
             if (rules.requestsQuotaCounts()) {
                 writer.writeVarLongs(requestedCounts);
             }
+            if (rules.deniesQuotasExactly()) {
+                writer.writeBoolean(isUsageRising);
+            }
         }
 
         static Pool readFrom(ByteReader reader, LevelRules rules) {
@@ -85,6 +92,7 @@ public final class QuotaPools {
             if (rules.requestsQuotaCounts()) {
                 pool.requestedCounts = reader.readVarLongs();
             }
+            pool.isUsageRising = rules.deniesQuotasExactly() && reader.readBoolean();
             return pool;
         }
     }
@@ -123,9 +131,21 @@ public final class QuotaPools {
     }
 
     private void startRecall(Pool pool) {
+        // A shard that has not answered the previous recall can still be using its allowance.
+        pool.isUsageRising =
+                !pool.recalledShards.isEmpty() && context.getRules().deniesQuotasExactly();
         pool.recallMillis = context.getTimeMillis();
         pool.recalledShards.set(0, pool.maxUsages.length);
         context.broadcastMessage(new Message.QuotaRecall(pool.id, ++pool.recallCount));
+    }
+
+    public void applyActivity(Message.QuotaActivity activity) {
+        Pool pool = findCurrentPool(activity.id());
+        if (pool != null
+                && activity.round() == pool.recallCount
+                && context.getRules().deniesQuotasExactly()) {
+            pool.isUsageRising = true;
+        }
     }
 
     public void applyReturn(int sourceShard, Message.QuotaReturn returned) {
@@ -135,9 +155,35 @@ public final class QuotaPools {
         }
         pool.maxUsages[sourceShard] = returned.maxUsage();
         pool.recalledShards.clear(sourceShard);
-        if (pool.recalledShards.isEmpty()) {
+        if (!pool.recalledShards.isEmpty()) {
+            return;
+        }
+        if (context.getRules().deniesQuotasExactly()) {
+            endRecall(pool);
+        } else {
             grantWaitingShards(pool);
             denyOrDeferWaitingShards(pool);
+        }
+    }
+
+    private void endRecall(Pool pool) {
+        long freeCount = getFreeCount(pool);
+        int[] unservedShards = pool.deferredShards.stream()
+                .filter(shard -> pool.requestedCounts[shard] > freeCount)
+                .toArray();
+        if (!pool.isUsageRising) {
+            Arrays.stream(unservedShards).forEach(shard -> answerShard(pool, shard, 0));
+        }
+        // Grants to smaller requests would keep the usage rising, so that a larger one could never be denied.
+        if (!pool.isUsageRising || unservedShards.length == 0) {
+            grantWaitingShards(pool);
+        }
+        // Later requests stay behind the deferred ones, so each is answered after a bounded number of others.
+        if (pool.deferredShards.isEmpty()) {
+            pool.deferredShards.or(pool.waitingShards);
+        }
+        if (!pool.waitingShards.isEmpty()) {
+            startRecall(pool);
         }
     }
 
@@ -173,11 +219,15 @@ public final class QuotaPools {
                         : new Pool(id, new long[context.getSharding().shardCount()]));
     }
 
-    private void grantWaitingShards(Pool pool) {
+    private long getFreeCount(Pool pool) {
         Quotas quotas = Objects.requireNonNull(settings.findParticipantWithQuotas(pool.id.participantId()))
                 .quotas();
-        long freeCount = pool.id.resource().getLimit(quotas)
+        return pool.id.resource().getLimit(quotas)
                 - Arrays.stream(pool.maxUsages).sum();
+    }
+
+    private void grantWaitingShards(Pool pool) {
+        long freeCount = getFreeCount(pool);
         long waitingCount = pool.waitingShards.stream()
                 .mapToLong(shard -> pool.requestedCounts[shard])
                 .sum();

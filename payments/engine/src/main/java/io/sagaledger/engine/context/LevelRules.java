@@ -110,7 +110,22 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether an expired group names its first leg that was not ready. Otherwise it names the first whose expiry was reported. */
+    public boolean namesFirstUnreadyLeg() {
+        return isAtLeast(LEVEL_4);
+    }
+
+    /** Returns whether a suspension aborts the participant's undecided groups, and is confirmed only once its groups have ended. */
+    public boolean endsGroupsOnSuspension() {
+        return isAtLeast(LEVEL_4);
+    }
+
     // History
+
+    /** Returns whether the audit log omits the repeated creation of an account. */
+    public boolean omitsRepeatedCreations() {
+        return isAtLeast(LEVEL_4);
+    }
 
     /** Returns whether transfers and entries are stored as rows. Otherwise they are records of bytes. */
     public boolean storesHistoryRows() {
@@ -156,6 +171,21 @@ public enum LevelRules {
     /** Returns whether a quota's free units go to all waiting shards before any gets a surplus, and a denial takes two recalls. */
     public boolean confirmsQuotaDenials() {
         return isAtLeast(LEVEL_3);
+    }
+
+    /** Returns whether a quota is denied only after a recall during which no shard could raise its usage. */
+    public boolean deniesQuotasExactly() {
+        return isAtLeast(LEVEL_4);
+    }
+
+    /** Returns whether a restriction beyond the disk share stores its key or is refused. Otherwise it is applied without its key. */
+    public boolean storesRestrictionKeys() {
+        return isAtLeast(LEVEL_4);
+    }
+
+    /** Returns whether the notices for a credit endpoint count against the payers' participants that caused them. */
+    public boolean chargesNoticesToPayers() {
+        return isAtLeast(LEVEL_4);
     }
 
     /** Returns whether a shard can ask for several units of a quota together, as the legs of a group need. */

@@ -7,9 +7,10 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.settings.SettingsOutputs;
+import java.util.function.BooleanSupplier;
 
 /** Turns the outputs of the replicated settings into messages and notifications. */
-public record SettingsChannel(MachineContext context) implements SettingsOutputs {
+public record SettingsChannel(MachineContext context, BooleanSupplier canConfirm) implements SettingsOutputs {
     /** Returns the key on which a write waits until every shard enforces its {@code version}. Sagas use the positive keys. */
     public static long getWaitKey(long version) {
         return -version;
@@ -27,7 +28,9 @@ public record SettingsChannel(MachineContext context) implements SettingsOutputs
 
     @Override
     public void sendConfirmation(long version) {
-        context.sendMessage(context.getSharding().getControlShard(), new Message.SettingsConfirmation(version));
+        if (canConfirm.getAsBoolean()) {
+            context.sendMessage(context.getSharding().getControlShard(), new Message.SettingsConfirmation(version));
+        }
     }
 
     @Override

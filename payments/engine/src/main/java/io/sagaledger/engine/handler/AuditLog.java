@@ -7,6 +7,7 @@ import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.OperatorActions;
 import io.sagaledger.model.operation.audit.RecordAction;
@@ -29,7 +30,15 @@ final class AuditLog {
                 && !principal.equals(Principal.OPERATOR)
                 && state.context.getRules().recordsOperatorWrites()
                 && !(request instanceof RecordAction)
-                && OperatorActions.isRecorded(request);
+                && OperatorActions.isRecorded(request)
+                && !isRepeatedCreation(request);
+    }
+
+    /** The account's id serves as the key, so a creation of an existing account is a retry or is refused. */
+    private boolean isRepeatedCreation(Request request) {
+        return request instanceof CreateAccount creation
+                && state.context.getRules().omitsRepeatedCreations()
+                && state.ledger.findAccount(creation.account()) != null;
     }
 
     /** Records {@code write} unless its {@code result}, which every replica must have built, shows that it had no effect. */

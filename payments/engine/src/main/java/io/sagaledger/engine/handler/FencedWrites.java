@@ -55,17 +55,25 @@ final class FencedWrites implements KeyScope {
         }
         // The operator must be able to shorten the retention of a full disk.
         problem = principal.isOperator() ? null : state.capacity.checkHistory(principal, principal.participantId());
+        boolean usesReserve = problem != null;
         if (problem != null) {
-            // Recording the key would let one participant fill the disk. A repetition can only restrict the account
-            // again.
-            return state.capacity.isRestriction(fenced.write())
-                    ? executor.apply(caller, fenced.write())
-                    : new ApplyResult.Ready(problem);
+            if (!state.capacity.isRestriction(fenced.write())) {
+                return new ApplyResult.Ready(problem);
+            }
+            if (!state.context.getRules().storesRestrictionKeys()) {
+                return executor.apply(caller, fenced.write());
+            }
+            if (!state.capacity.hasRestrictionReserve(principal.participantId())) {
+                return new ApplyResult.Ready(problem);
+            }
         }
         ApplyResult result = executor.apply(caller, fenced.write());
         if (!(result instanceof ApplyResult.Ready(Response.Problem _) || result instanceof ApplyResult.Resubmit)) {
             history.appendUpdateKey(keys.hashKey(fenced), keys.createRecord(principal, fenced));
             state.capacity.recordTransfer(principal.participantId(), key.length());
+            if (usesReserve) {
+                state.capacity.recordRestriction(principal.participantId(), key.length());
+            }
         }
         return result;
     }

@@ -60,6 +60,9 @@ final class GroupBranches {
         if (refusal == null || sides.stream().anyMatch(Branch.Side::isDebitPending)) {
             state.groups.putBranch(branch);
         }
+        if (refusal == null) {
+            new SuspensionBarrier(state).onBranchOpened(branch);
+        }
         reportBranch(branch);
         return firstLeg;
     }

@@ -21,6 +21,7 @@ import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -99,7 +100,7 @@ final class GroupCoordinator {
         }
         OpenGroup group = previous.withStatuses(report.legs()).withOpenedShard(sourceShard);
         state.groups.putGroup(group);
-        OpenGroup.Outcome outcome = group.outcome() == null ? findOutcome(group, report.legs()) : null;
+        OpenGroup.Outcome outcome = group.outcome() == null ? findOutcome(previous, group, report.legs()) : null;
         if (outcome != null) {
             group = decideGroup(group, outcome);
         }
@@ -114,9 +115,12 @@ final class GroupCoordinator {
         return group.toStatus(TransferState.APPROVING, OpenGroup.Outcome.COMMIT);
     }
 
-    private OpenGroup.@Nullable Outcome findOutcome(OpenGroup group, List<LegStatus> reportedLegs) {
+    private OpenGroup.@Nullable Outcome findOutcome(OpenGroup previous, OpenGroup group, List<LegStatus> reportedLegs) {
         int approvingIndex = group.findLegIndex(legState -> legState == TransferState.APPROVING);
         for (LegStatus leg : reportedLegs) {
+            if (leg.reason() == Reason.EXPIRED && context.getRules().namesFirstUnreadyLeg()) {
+                return new OpenGroup.Outcome(Reason.EXPIRED, findFirstUnreadyLeg(previous, group, leg.index()));
+            }
             if (leg.reason() != null) {
                 // The first leg also expires while it waits for a slower one.
                 boolean waited = leg.reason() == Reason.EXPIRED && leg.index() == 0 && approvingIndex != NO_LEG;
@@ -132,6 +136,15 @@ final class GroupCoordinator {
                 : new OpenGroup.Outcome(
                         Reason.EXPIRED,
                         reportedLegs.isEmpty() ? 0 : reportedLegs.getFirst().index());
+    }
+
+    /** The legs' timers fire in any order, and that of the first leg also fires while it is ready and waits for a slower one. */
+    private static int findFirstUnreadyLeg(OpenGroup previous, OpenGroup group, int expiredIndex) {
+        return IntStream.range(0, group.legs().size())
+                .filter(index -> previous.getLegState(index) != TransferState.HELD
+                        && group.getLegState(index) != TransferState.HELD)
+                .findFirst()
+                .orElse(expiredIndex);
     }
 
     void applyAbortRequest(GroupMessage.AbortRequest request) {

@@ -26,6 +26,7 @@ public final class TransferGroups {
     private final GroupOutbox outbox;
     private final GroupCoordinator coordinator;
     private final GroupBranches branches;
+    private final SuspensionBarrier suspensions;
 
     TransferGroups(MachineState state, KeyLookup keys, GroupCoordinator coordinator, GroupBranches branches) {
         this.state = state;
@@ -33,6 +34,7 @@ public final class TransferGroups {
         outbox = state.groupOutbox;
         this.coordinator = coordinator;
         this.branches = branches;
+        suspensions = new SuspensionBarrier(state);
     }
 
     ApplyResult startGroup(Caller caller, CreateTransferGroup request) {
@@ -96,6 +98,7 @@ public final class TransferGroups {
         for (GroupMessage message = outbox.pollLocalMessage(); message != null; message = outbox.pollLocalMessage()) {
             applyMessage(state.context.getShard(), message);
         }
+        suspensions.confirmEndedGroups();
     }
 
     /** Sends again what {@code peerShard} needs, after its channels were reset. */

@@ -42,6 +42,9 @@ public sealed interface Message extends MachineMessage {
     /** Asks an account shard to give up its allowance. */
     record QuotaRecall(QuotaId id, long round) implements Message {}
 
+    /** From level 4, precedes the {@link QuotaReturn} of a shard that had an allowance, and so could raise its usage until the recall. */
+    record QuotaActivity(QuotaId id, long round) implements Message {}
+
     /** Answers a {@link QuotaRecall} with the most that the shard uses or may still use. */
     record QuotaReturn(QuotaId id, long round, long maxUsage) implements Message {}
 

@@ -36,6 +36,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int QUOTA_RECALL = 23;
     private static final int QUOTA_RETURN = 24;
     private static final int QUOTA_REQUEST_WITH_COUNT = 25;
+    private static final int QUOTA_ACTIVITY = 26;
     private static final int REPEAT_CREDIT = 30;
     private static final int REPEAT_RESULT = 31;
 
@@ -76,6 +77,11 @@ public final class MessageCodec implements RecordFormat<Message> {
             }
             case Message.QuotaRecall(QuotaId id, long round) -> {
                 writer.writeByte(QUOTA_RECALL);
+                id.writeTo(writer);
+                writer.writeVarLong(round);
+            }
+            case Message.QuotaActivity(QuotaId id, long round) -> {
+                writer.writeByte(QUOTA_ACTIVITY);
                 id.writeTo(writer);
                 writer.writeVarLong(round);
             }
@@ -152,6 +158,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case QUOTA_REQUEST_WITH_COUNT -> new Message.QuotaRequest(QuotaId.readFrom(reader), reader.readVarInt());
             case QUOTA_GRANT -> new Message.QuotaGrant(QuotaId.readFrom(reader), reader.readVarLong());
             case QUOTA_RECALL -> new Message.QuotaRecall(QuotaId.readFrom(reader), reader.readVarLong());
+            case QUOTA_ACTIVITY -> new Message.QuotaActivity(QuotaId.readFrom(reader), reader.readVarLong());
             case QUOTA_RETURN ->
                 new Message.QuotaReturn(QuotaId.readFrom(reader), reader.readVarLong(), reader.readVarLong());
             case SETTINGS_CONFIRMATION -> new Message.SettingsConfirmation(reader.readVarLong());

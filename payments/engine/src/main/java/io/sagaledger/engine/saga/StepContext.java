@@ -12,7 +12,7 @@ import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.settings.ReplicatedSettings;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** What a step may read and change besides its saga. It reaches no other saga, and nothing that admits or stores one. */
 public record StepContext(
@@ -21,7 +21,7 @@ public record StepContext(
         HistoryAppender history,
         ReplicatedSettings settings,
         OutcomeNotices notices,
-        IntPredicate hasPayeeNoticeCapacity,
+        Predicate<Saga> hasPayeeNoticeCapacity,
         RefundCounters refunds,
         LegTracker legs,
         LossTable losses,

@@ -47,8 +47,10 @@ import io.sagaledger.settings.ReplicatedSettings;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** All replicated state of one shard, and the order of its parts in a snapshot. */
@@ -80,6 +82,9 @@ public final class MachineState {
     public final QuotaAllowances quotaAllowances;
     public final QuotaPools quotaPools;
 
+    /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
+    public final NavigableSet<Long> suspendedGroupNumbers = new TreeSet<>();
+
     /** The history offset of the newest record of the audit log, or 0. */
     public long lastOperatorWriteOffset;
 
@@ -96,8 +101,9 @@ public final class MachineState {
         pageCopier = config.pageCopier();
         refunds = new RefundCounters(context, ledger);
         sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
-        settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
-        notices = new OutcomeNotices(context);
+        settings = new ReplicatedSettings(
+                config.sharding().shardCount(), new SettingsChannel(context, suspendedGroupNumbers::isEmpty));
+        notices = new OutcomeNotices(context, ledger);
         allowance = new IssuanceAllowance(context);
         groups = new GroupTable(context);
         groupOutbox = new GroupOutbox(context);
@@ -121,7 +127,8 @@ public final class MachineState {
                         history,
                         settings,
                         notices,
-                        capacity::hasPayeeNoticeCapacity,
+                        saga -> capacity.hasPayeeNoticeCapacity(
+                                saga.getPayerParticipantId(), saga.getPayeeParticipantId()),
                         refunds,
                         legs,
                         losses,
@@ -233,6 +240,9 @@ public final class MachineState {
         quotaAllowances.writeTo(writer);
         quotaPools.writeTo(writer);
         writer.writeVarLong(lastOperatorWriteOffset);
+        if (context.getRules().endsGroupsOnSuspension()) {
+            writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
+        }
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -279,6 +289,9 @@ public final class MachineState {
         public void readHeaderTail(ByteReader reader, MachineState state) {
             super.readHeaderTail(reader, state);
             state.lastOperatorWriteOffset = reader.readVarLong();
+            if (state.context.getRules().endsGroupsOnSuspension()) {
+                state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
+            }
         }
 
         @Override

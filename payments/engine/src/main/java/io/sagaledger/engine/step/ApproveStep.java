@@ -40,7 +40,7 @@ public final class ApproveStep implements EndpointAction, Compensation {
         }
         // The backlog of the payer's endpoint is checked before the saga starts, when the payee's participant is still
         // unknown.
-        if (role == ApprovalRole.PAYEE && !context.hasPayeeNoticeCapacity().test(saga.getPayeeParticipantId())) {
+        if (role == ApprovalRole.PAYEE && !context.hasPayeeNoticeCapacity().test(saga)) {
             saga.setDecisionReasonCode(OFFLINE_PAYEE_REASON_CODE);
             return new StepResult.Refused(Reason.PAYEE_DECLINED, false);
         }

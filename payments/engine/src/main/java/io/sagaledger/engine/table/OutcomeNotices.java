@@ -1,6 +1,8 @@
 package io.sagaledger.engine.table;
 
+import com.carrotsearch.hppc.LongLongHashMap;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowField;
 import io.sagaledger.codec.RowLayout;
@@ -8,6 +10,8 @@ import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
@@ -28,6 +32,9 @@ public final class OutcomeNotices {
 
     /** Like {@link #MAX_COUNT_PER_ENDPOINT}, for the notices' keys, references and metadata. */
     public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
+
+    /** Beyond the limits of a credit endpoint, each payer's participant may still have this fraction of them. */
+    private static final int PAYER_SHARE_DIVISOR = 8;
 
     /** The heap of a notice without its details. It is part of the feature level, because it decides which writes are refused. */
     private static final int ROW_BYTES = 96;
@@ -62,6 +69,7 @@ public final class OutcomeNotices {
     private static final int KEY_LOW_BITS = LAYOUT.addColumn();
 
     private final MachineContext context;
+    private final Ledger ledger;
     private final RowMap notices = new RowMap(LAYOUT.getColumnCount());
     private BlobTable details = new BlobTable();
 
@@ -69,15 +77,18 @@ public final class OutcomeNotices {
     private final UsageCounter counts = new UsageCounter();
     private final UsageCounter detailBytes = new UsageCounter();
 
-    public OutcomeNotices(MachineContext context) {
+    // The notices for credit endpoints. Both are indexed by toPairId.
+    private final LongLongHashMap countsByPair = new LongLongHashMap();
+    private final LongLongHashMap detailBytesByPair = new LongLongHashMap();
+
+    public OutcomeNotices(MachineContext context, Ledger ledger) {
         this.context = context;
+        this.ledger = ledger;
     }
 
     /** Adds a notice for {@code role} and has the owner deliver it. {@code transfer} has a reason unless it has completed. */
     public void sendNotice(ApprovalRole role, TransferRecord transfer) {
         long key = toKey(role, transfer.getSequence());
-        int endpointId = toEndpointId(role, transfer.getParticipantId(role));
-        counts.add(endpointId, 1);
         Row row = notices.findOrInsert(key);
         row.set(KEY_HASH, transfer.getKeyHash());
         row.set(PARTICIPANT, transfer.getParticipantId(role));
@@ -86,13 +97,14 @@ public final class OutcomeNotices {
         row.set(AMOUNT, transfer.getAmount());
         row.set(DEADLINE, transfer.getDeadlineMillis());
         if (context.getRules().describesNotices()) {
-            storeDescription(row, transfer, endpointId);
+            storeDescription(row, transfer);
         }
+        countUsage(row, 1);
         context.getStateHash().add(key, notices.size());
         context.emitEffect(new Effect.CallEndpoint(() -> createTask(row)));
     }
 
-    private void storeDescription(Row row, TransferRecord transfer, int endpointId) {
+    private void storeDescription(Row row, TransferRecord transfer) {
         Reason reason = transfer.getReason();
         DESCRIBED.set(row, 1);
         KIND.set(row, transfer.getKind().getCode());
@@ -103,9 +115,7 @@ public final class OutcomeNotices {
             row.set(KEY_HIGH_BITS, transferDetails.key().highBits());
             row.set(KEY_LOW_BITS, transferDetails.key().lowBits());
         } else {
-            byte[] encoded = transferDetails.encode();
-            DETAILS_HANDLE.set(row, details.add(encoded));
-            detailBytes.add(endpointId, BlobTable.getStoredBytes(encoded.length));
+            DETAILS_HANDLE.set(row, details.add(transferDetails.encode()));
         }
     }
 
@@ -121,6 +131,19 @@ public final class OutcomeNotices {
         int endpointId = toEndpointId(role, participantId);
         long count = counts.get(endpointId);
         return count == 0 ? 0 : count * ROW_BYTES + detailBytes.get(endpointId);
+    }
+
+    /** Returns whether the payments of {@code payerParticipantId} have caused a large part of a credit endpoint's backlog. */
+    public boolean exceedsPayerShare(int payerParticipantId, int payeeParticipantId) {
+        long pairId = toPairId(payerParticipantId, payeeParticipantId);
+        return countsByPair.get(pairId) >= MAX_COUNT_PER_ENDPOINT / PAYER_SHARE_DIVISOR
+                || detailBytesByPair.get(pairId) >= MAX_DETAIL_BYTES_PER_ENDPOINT / PAYER_SHARE_DIVISOR;
+    }
+
+    /** Returns the part of {@link #getBytes} of a credit endpoint that the payments of {@code payerParticipantId} have caused. */
+    public long getPayerBytes(int payerParticipantId, int payeeParticipantId) {
+        long pairId = toPairId(payerParticipantId, payeeParticipantId);
+        return countsByPair.get(pairId) * ROW_BYTES + detailBytesByPair.get(pairId);
     }
 
     public long getTotalBytes() {
@@ -159,8 +182,22 @@ public final class OutcomeNotices {
     private void countUsage(Row row, int sign) {
         int endpointId = toEndpointId(getRole(row), row.getInt(PARTICIPANT));
         counts.add(endpointId, sign);
-        if (getDetailsHandle(row) != SlotTable.NO_SLOT) {
-            detailBytes.add(endpointId, sign * BlobTable.getStoredBytes(details.get(getDetailsHandle(row)).length));
+        long storedBytes = getDetailsHandle(row) == SlotTable.NO_SLOT
+                ? 0
+                : BlobTable.getStoredBytes(details.get(getDetailsHandle(row)).length);
+        detailBytes.add(endpointId, sign * storedBytes);
+        if (getRole(row) == ApprovalRole.PAYEE) {
+            Account payer = ledger.findAccount(row.get(PAYER));
+            if (payer == null) {
+                throw new MalformedDataException(
+                        "a notice has payer=%d, which does not exist".formatted(row.get(PAYER)));
+            }
+            long pairId = toPairId(payer.getParticipantId(), row.getInt(PARTICIPANT));
+            detailBytesByPair.addTo(pairId, sign * storedBytes);
+            if (countsByPair.addTo(pairId, sign) == 0) {
+                countsByPair.remove(pairId);
+                detailBytesByPair.remove(pairId);
+            }
         }
     }
 
@@ -210,6 +247,10 @@ public final class OutcomeNotices {
 
     private static long toKey(ApprovalRole role, long sequence) {
         return role == ApprovalRole.PAYER ? sequence : -sequence;
+    }
+
+    private static long toPairId(int payerParticipantId, int payeeParticipantId) {
+        return ((long) payerParticipantId << Integer.SIZE) | payeeParticipantId;
     }
 
     private static int toEndpointId(ApprovalRole role, int participantId) {

@@ -1,0 +1,19 @@
+# K8: Two recalls can count a saga twice
+
+Found by the developers, who recorded it in [quota denials](../quota-denials.md).
+
+**Symptom.** Two clients with one hold each at a time got `quota_exceeded` under a quota of 2. The test below shows it within a few hundred steps.
+
+**Cause.** A shard keeps a fresh grant through a recall. It could therefore start a saga during the second recall, whose predecessor another
+shard had already reported, or report a unit that no write used.
+
+**Fix.** From level 4, a shard that has an allowance when a recall arrives says so with `QuotaActivity`. The pool denies only after a recall
+without that message, which began after the request. Usage can only fall during such a recall, so the quota was really reached at its start.
+
+**What failed.** That alone left false denials. A write can ask, and then be admitted because a saga on its own shard has ended. The denial of
+its obsolete request then refused the next write. A shard now discards a denial if it has admitted a write since it asked.
+
+**Cost.** A denial takes further recalls while a shard keeps an unused grant, which lasts up to 1 s. As before, a shard repeats a true denial
+for 1 s, its `Retry-After`, unless its own usage falls.
+
+**Test.** `QuotaTest.neverDeniesClientsThatStayWithinTheQuota`.

@@ -1,0 +1,87 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.group.Branch;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.ParticipantStatus;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.UpdateParticipant;
+import java.util.NavigableSet;
+import java.util.function.IntPredicate;
+
+/**
+ * Aborts the undecided groups that would pay from or to a suspended participant. A coordinator can commit until the abort request reaches
+ * it, so the shard confirms the suspension only once those groups have ended. The hooks for settings run before the change is applied.
+ */
+public record SuspensionBarrier(MachineState state) {
+    public void onSettingsChange(Request.SettingsWrite write) {
+        Request change = write instanceof UpdateParticipant update ? update.change() : write;
+        if (change instanceof PutParticipant put && put.controls().status() == ParticipantStatus.SUSPENDED) {
+            Settings.Participant participant =
+                    state.settings.getSettings().participants().get(put.name());
+            awaitGroups(id -> participant != null && id == participant.id());
+        }
+    }
+
+    public void onSettingsSnapshot(Settings snapshot) {
+        awaitGroups(id -> {
+            Settings.Participant participant = snapshot.participantsById().get(id);
+            return participant != null && participant.controls().status() == ParticipantStatus.SUSPENDED;
+        });
+    }
+
+    private void awaitGroups(IntPredicate isSuspended) {
+        if (!state.context.getRules().endsGroupsOnSuspension()) {
+            return;
+        }
+        for (Branch branch : state.groups.listBranches()) {
+            if (tryAbortGroup(branch, id -> isSuspended.test(id) && !state.settings.isSuspended(id))) {
+                state.suspendedGroupNumbers.add(state.groups.getGroupNumber(branch.getGroupId()));
+            }
+        }
+    }
+
+    /** Precedes the branch's first report. A payee can have been resolved before its suspension, and before its shard had the branch. */
+    void onBranchOpened(Branch branch) {
+        if (state.context.getRules().endsGroupsOnSuspension()) {
+            tryAbortGroup(branch, state.settings::isSuspended);
+        }
+    }
+
+    /** Returns whether {@code branch} has yet to move the money of a suspended participant. A committed group ignores the request. */
+    private boolean tryAbortGroup(Branch branch, IntPredicate isSuspended) {
+        for (Branch.Side side : branch.sides().values()) {
+            boolean debits =
+                    side.isDebitPending() && isSuspended.test(side.leg().payerParticipantId());
+            Account payee =
+                    side.creditPending() ? state.ledger.findAccount(side.leg().payee()) : null;
+            if (debits || (payee != null && isSuspended.test(payee.getParticipantId()))) {
+                state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
+                        branch.getGroupId(),
+                        side.leg().index(),
+                        debits ? Reason.PAYER_SUSPENDED : Reason.PAYEE_SUSPENDED));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sends the withheld confirmation once the last awaited branch is closed. */
+    void confirmEndedGroups() {
+        NavigableSet<Long> groupNumbers = state.suspendedGroupNumbers;
+        while (!groupNumbers.isEmpty() && !state.groups.getBranchesByNumber().containsKey(groupNumbers.first())) {
+            groupNumbers.removeFirst();
+            if (groupNumbers.isEmpty()) {
+                state.context.sendMessage(
+                        state.context.getSharding().getControlShard(),
+                        new Message.SettingsConfirmation(
+                                state.settings.getSettings().version()));
+            }
+        }
+    }
+}
