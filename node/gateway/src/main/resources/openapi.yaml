@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: sagaledger
-  version: 0.3.0
+  version: 0.4.0
   description: >-
     Accounts and multi-step transfers, replicated over five sites. Every node serves the whole API over HTTP/1.1
     and HTTP/2. A participant's token reaches its own accounts and their transfers; an operator's token reaches
@@ -2104,7 +2104,7 @@ components:
       properties:
         node: {type: string}
         site: {type: string}
-        version: {type: string, description: The build version of the answering node., example: 0.3.0+1a2b3c4d5e}
+        version: {type: string, description: The build version of the answering node., example: 0.4.0+1a2b3c4d5e}
         feature_level: {type: integer, nullable: true, description: The lowest feature level of `shards`; null if there are none.}
         has_quorum: {type: boolean}
         sites: {type: array, items: {$ref: '#/components/schemas/SiteStatus'}}
