@@ -36,3 +36,6 @@ snapshot from one with a wrong time adds a second one after it.
 `SnapshotRetentionScenarioTest` simulates the absence and the return. It needs production file sizes: with the simulator's files of 4 KiB and
 seals every second, it passed without the fix. `SegmentTimeTest` and `RestoredHistoryTest` start from wrong stored times and from an owner that
 has deleted too much.
+
+On real processes, 0.3.0 ran the absence with `key_hours` 72 and so stored the wrong time. After an upgrade, `key_hours` 24 and `history_days` 2 left 200 of 200
+recent transfers readable at every site, and their retries returned them. Without the upgrade, none was left.
