@@ -6,14 +6,18 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Response.KeyMatchPage;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.transfer.SearchKey;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +74,26 @@ class KeySearchTest {
         assertThat(firstPage.matches()).containsExactly(new KeyMatchPage.Match(0, PAYER, first));
         assertThat(searchAllPages(Map.of())).containsExactly(first, last);
         assertThat(searchAllPages(Map.of(Field.PARTICIPANT, "bank"))).containsExactly(last);
+    }
+
+    @Test
+    void queuedSearchHoldsNoMemoryPerAccount() {
+        long account = 0;
+        for (int index = 0; index < SearchKey.MAX_ACCOUNTS_PER_SHARD; index++) {
+            account = TestCluster.findAccountId(0, account + 1);
+            cluster.createAccount(account, null, 0);
+        }
+        var search = new SearchKey(0, 0, PackedKey.of(KEY), null, true);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        // The first search loads classes.
+        assertThat(searchAllPages(Map.of())).isEmpty();
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        ApplyResult queued = cluster.getOwner(0).machine.executeRead(Principal.OPERATOR, search);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(queued).isInstanceOf(ApplyResult.BulkRead.class);
+        assertThat(allocatedBytes).isLessThan(8L * SearchKey.MAX_ACCOUNTS_PER_SHARD);
     }
 
     @Test

@@ -10,8 +10,8 @@ public sealed interface ApplyResult {
     /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result is not {@link Pending}. */
     record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
 
-    /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. */
-    record BulkRead(int participantId, Deferred read) implements ApplyResult {}
+    /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. It is or yields a {@link Deferred}. */
+    record BulkRead(int participantId, ApplyResult read) implements ApplyResult {}
 
     /** A read that also needs the state of the shard's channels. {@code read} runs at once, on the apply thread. */
     record GenerationRead(Function<ReconciledGenerations, ApplyResult> read) implements ApplyResult {}

@@ -35,11 +35,19 @@ final class KeySearch {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
+        int participantId = name == null
+                ? Ledger.ALL_PARTICIPANTS
+                : settings.getParticipant(name).id();
+        // No budget counts the candidates, so they are listed only when it is this search's turn.
+        return new ApplyResult.BulkRead(
+                caller.principal().participantId(),
+                new ApplyResult.GenerationRead(_ -> preparePage(request, participantId)));
+    }
+
+    private ApplyResult.Deferred preparePage(SearchKey request, int participantId) {
         List<Candidate> candidates = new ArrayList<>();
         int nextIndex = state.ledger.scanAccounts(
-                name == null
-                        ? Ledger.ALL_PARTICIPANTS
-                        : settings.getParticipant(name).id(),
+                participantId,
                 request.firstIndex(),
                 SearchKey.MAX_ACCOUNTS_PER_SHARD,
                 (account, index) -> candidates.add(new Candidate(
@@ -48,7 +56,7 @@ final class KeySearch {
                         keys.prepareIdLookup(
                                 new FindTransfer(account.getId(), request.key(), request.confirmed(), false)))));
         long nextCursor = nextIndex < 0 ? 0 : computePosition(nextIndex);
-        return caller.readInBulk(reader -> readPage(reader, candidates, nextCursor));
+        return new ApplyResult.Deferred(reader -> new ApplyResult.Ready(readPage(reader, candidates, nextCursor)));
     }
 
     private static KeyMatchPage readPage(HistoryReader reader, List<Candidate> candidates, long nextCursor) {
