@@ -207,6 +207,73 @@ class ConsoleTest {
     }
 
     @Test
+    void plotsNoTrafficAcrossTheTimeInWhichTheTabWasHidden() {
+        Object samples = browser.executeScript("""
+                return import("/console/history.js").then(({SampleHistory}) => {
+                  const history = new SampleHistory();
+                  for (const [second, count] of [[0, 0], [1, 0], [31, 3000], [32, 3000]]) {
+                    const latency = {bounds_ms: [], bucket_counts: {}};
+                    history.addReading({timeMillis: 1000 * second, status: {shards: [{id: 0, completed: count}]}, latency});
+                  }
+                  return history.samples.map((sample) => sample.completed ?? "?").join();
+                })""");
+
+        assertThat(samples).isEqualTo("0,?,0");
+    }
+
+    @Test
+    void showsShardsWithoutAnOwnerAsAnOutageAlthoughThreeSitesAreConnected() throws IOException {
+        signIn();
+
+        replaceResponses(
+                "/v1/status", "body.nodes[0].reachable = false; for (const shard of body.shards) shard.lease = false");
+
+        browser.waitForText("#health .badge.error", "Unavailable: \\d+ shards have no owner");
+    }
+
+    @Test
+    void showsLossesWhoseAmountsCancelInTheAuditAndTheHeader() throws IOException {
+        signIn();
+
+        replaceResponses("/v1/audit", """
+                body.losses = {count: 2, transfers: [{id: "1-2-3", missing: "debit", payee: 3001, currency: "NZD", amount: 5}]}""");
+        browser.findElement("#deep-audit").sendKeys(Keys.ENTER);
+
+        browser.waitForText("#deep-audit-result", "2 unresolved losses.*1-2-3debit3001NZD 0.05");
+        browser.waitForText("#health .badge.error", "2 unresolved losses");
+    }
+
+    @Test
+    void findsAKeyAfterItsPayeeAndMarksWhatIsUnknownOrPartial() throws IOException {
+        var legs = List.of(new NewTransferGroup.Leg(3000, 3001, 5), new NewTransferGroup.Leg(3000, 3001, 6));
+        TransferGroup group =
+                client.createTransferGroup(new NewTransferGroup("split", legs)).join();
+        Transfer transfer = client.createTransfer(new NewTransfer("for-payee", 3000, 3001, 5))
+                .join();
+        signIn();
+        replaceResponses("/v1/transfers/", "body.refunded_amount = null");
+
+        submitSearch("3001 for-payee");
+        browser.waitForText(
+                "#result", "One transfer has this key.*" + transfer.id() + ".*Refundedunknown.*Read at .* UTC");
+        submitSearch(group.legs().getFirst().id());
+        browser.waitForText("#result dl", "Amount of this legNZD 0.05");
+    }
+
+    /** Runs {@code statements} on the {@code body} of each later response whose path starts with {@code pathPrefix}. */
+    private void replaceResponses(String pathPrefix, String statements) {
+        browser.executeScript("""
+                const originalFetch = window.fetch;
+                window.fetch = async (path, options) => {
+                  const response = await originalFetch(path, options);
+                  if (!response.ok || !path.startsWith("%s")) return response;
+                  const body = await response.json();
+                  %s;
+                  return Response.json(body);
+                };""".formatted(pathPrefix, statements));
+    }
+
+    @Test
     void showsUnknownFiguresWhileItsNodeIsCutOff() throws Exception {
         signIn();
         browser.waitForText("#plots", "\\d completed");
@@ -236,6 +303,7 @@ class ConsoleTest {
         try {
             browser.waitForText("#health", "stale");
             browser.waitForText(".site.s5 .badge", "unknown");
+            browser.waitForText(".site.s5", "Owned shards\u2013In flight\u2013");
             browser.waitForText("#plots", "\u2013 completed");
             browser.findElement("#node-links a").click();
             signIn("s1n1");

@@ -33,6 +33,12 @@ public final class IncidentTimeline {
     /** Ten sampling intervals. */
     private static final long MIN_PAUSE_MILLIS = 2_000;
 
+    /** After a pause, the node's view is outdated until its peers have answered. */
+    private static final long RESUME_DURATION_MILLIS = 1_500;
+
+    /** A start after which no shard has an owner for this long is an outage. */
+    private static final long MAX_JOIN_DURATION_MILLIS = 15_000;
+
     /** {@link IncidentFile} stores the names. */
     private enum Kind {
         NO_QUORUM,
@@ -98,7 +104,10 @@ public final class IncidentTimeline {
     private boolean joined;
     private boolean restarted;
     private boolean takeoverInProgress;
+    private boolean quorumLost;
     private long tickNanos;
+    private long resumeEndMillis = Long.MIN_VALUE;
+    private long firstSampleMillis = Long.MAX_VALUE;
 
     public IncidentTimeline(int localNode) {
         this.localNode = localNode;
@@ -109,14 +118,24 @@ public final class IncidentTimeline {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - tickNanos);
         tickNanos = nowNanos;
         if (joined && elapsedMillis >= MIN_PAUSE_MILLIS) {
-            openIncident(new Condition(Kind.PAUSE, localNode), nowMillis - elapsedMillis);
+            openIncident(new Condition(Kind.PAUSE, localNode), nowMillis - elapsedMillis).endMillis = nowMillis;
+            resumeEndMillis = nowMillis + RESUME_DURATION_MILLIS;
         }
     }
 
     public synchronized void recordSample(ClusterView view, List<ShardStatus> replicas, long nowMillis) {
+        if (nowMillis < resumeEndMillis) {
+            return;
+        }
+        boolean serving =
+                view.hasQuorum() && (replicas.isEmpty() || replicas.stream().anyMatch(ShardStatus::lease));
         if (!joined) {
             // Until a replica has an owner, the node is still connecting, and nowMillis may be from its own clock.
-            if (!view.hasQuorum() || (!replicas.isEmpty() && replicas.stream().noneMatch(ShardStatus::lease))) {
+            firstSampleMillis = Math.min(firstSampleMillis, nowMillis);
+            if (!serving) {
+                if (nowMillis - firstSampleMillis >= MAX_JOIN_DURATION_MILLIS) {
+                    openIncident(new Condition(Kind.NO_QUORUM, localNode), firstSampleMillis);
+                }
                 return;
             }
             joined = true;
@@ -125,10 +144,17 @@ public final class IncidentTimeline {
             }
         }
         Set<Condition> conditions = new HashSet<>();
+        // A node that reaches no other site cannot tell which of them are down.
+        boolean isolated = view.nodes().stream()
+                .noneMatch(node -> node.reachable() && NodeIds.getSite(node.id()) != NodeIds.getSite(localNode));
         view.nodes().stream()
                 .filter(node -> !node.reachable())
-                .forEach(node -> conditions.add(new Condition(Kind.UNREACHABLE, node.id())));
-        if (!view.hasQuorum()) {
+                .map(node -> new Condition(Kind.UNREACHABLE, node.id()))
+                .filter(condition -> !isolated || isOngoing(condition))
+                .forEach(conditions::add);
+        // Three connected sites are no quorum while one of them waits for its recovery.
+        quorumLost = quorumLost ? !serving : !view.hasQuorum();
+        if (quorumLost) {
             conditions.add(new Condition(Kind.NO_QUORUM, localNode));
         } else {
             // Without a quorum the node cannot see a takeover end.
@@ -171,6 +197,12 @@ public final class IncidentTimeline {
             }
         }
         return inProgress;
+    }
+
+    private boolean isOngoing(Condition condition) {
+        return incidents.stream()
+                .anyMatch(incident ->
+                        !incident.restored && incident.endMillis == null && incident.condition.equals(condition));
     }
 
     private Incident openIncident(Condition condition, long nowMillis) {

@@ -23,10 +23,19 @@ import org.jspecify.annotations.Nullable;
 public final class LatencyCollector {
     private static final byte[] REQUEST_FRAME = {};
 
+    /** Four polls of a console. The increments since an older histogram would show earlier transfers as current. */
+    private static final long MAX_AGE_NANOS = 2_000_000_000;
+
+    private record Histogram(long[] bucketCounts, long arrivalNanos) {
+        Histogram(long[] bucketCounts) {
+            this(bucketCounts, System.nanoTime());
+        }
+    }
+
     private final int localNode;
     private final FrameSender sender;
     private final Supplier<ClusterView> clusterView;
-    private final Map<Integer, long[]> bucketCountsByNode = new ConcurrentHashMap<>();
+    private final Map<Integer, Histogram> histogramsByNode = new ConcurrentHashMap<>();
     private volatile @Nullable GatewayMetrics localMetrics;
 
     public LatencyCollector(int localNode, FrameSender sender, Supplier<ClusterView> clusterView) {
@@ -43,11 +52,11 @@ public final class LatencyCollector {
     public void onFrame(int sourceNode, byte[] frame) {
         GatewayMetrics metrics = localMetrics;
         if (frame.length > 0) {
-            bucketCountsByNode.put(
+            histogramsByNode.put(
                     sourceNode,
-                    LongStream.generate(new ByteReader(frame)::readLong)
+                    new Histogram(LongStream.generate(new ByteReader(frame)::readLong)
                             .limit(frame.length / Long.BYTES)
-                            .toArray());
+                            .toArray()));
         } else if (metrics != null) {
             ByteWriter writer = new ByteWriter();
             Arrays.stream(metrics.getDurationBucketCounts()).forEach(writer::writeLong);
@@ -62,13 +71,14 @@ public final class LatencyCollector {
                 .forEach(node -> sender.sendFrame(node.id(), REQUEST_FRAME));
         GatewayMetrics metrics = localMetrics;
         if (metrics != null) {
-            bucketCountsByNode.put(localNode, metrics.getDurationBucketCounts());
+            histogramsByNode.put(localNode, new Histogram(metrics.getDurationBucketCounts()));
         }
+        histogramsByNode.values().removeIf(histogram -> System.nanoTime() - histogram.arrivalNanos() > MAX_AGE_NANOS);
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         Arrays.stream(GatewayMetrics.getDurationBoundsMillis()).forEach(root.putArray("bounds_ms")::add);
         ObjectNode nodes = root.putObject("bucket_counts");
-        bucketCountsByNode.forEach(
-                (node, counts) -> Arrays.stream(counts).forEach(nodes.putArray(NodeIds.format(node))::add));
+        histogramsByNode.forEach((node, histogram) ->
+                Arrays.stream(histogram.bucketCounts()).forEach(nodes.putArray(NodeIds.format(node))::add));
         return root.toString().getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -8,7 +8,9 @@
  * @typedef {{node: string, site: string, has_quorum: boolean, sites: Site[],
  *   nodes: {id: string, site: string, reachable: boolean}[], shards: Shard[]}} Status
  * @typedef {{bounds_ms: number[], bucket_counts: Record<string, number[]>}} Latency
- * @typedef {{currencies: Record<string, {issued: number, balances: number, open_holds: number}>}} Audit
+ * @typedef {{currencies: Record<string, {issued: number, balances: number, open_holds: number}>,
+ *   losses?: {count: number,
+ *   transfers: {id: string, missing: string, payee: number, currency: string, amount: number}[]}}} Audit
  * @typedef {{name: string, site: string, epoch: number, time: string}} Step
  * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,

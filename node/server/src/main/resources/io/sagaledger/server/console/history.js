@@ -60,7 +60,10 @@ export class SampleHistory {
       this.#addSample({ timeMillis, ...UNKNOWN_METRICS });
       return;
     }
-    if (this.#previous !== undefined) {
+    if (this.#previous !== undefined && timeMillis - this.#previous.timeMillis > OUTAGE_MARGIN_MILLIS) {
+      // The tab was hidden, and nothing shows when in that time the counters rose.
+      this.#addSample({ timeMillis, ...UNKNOWN_METRICS });
+    } else if (this.#previous !== undefined) {
       const counts = computeBucketIncrements(this.#previous.latency, latency);
       const p50 = findQuantileBucket(latency.bounds_ms, counts, 0.5);
       const p99 = findQuantileBucket(latency.bounds_ms, counts, 0.99);

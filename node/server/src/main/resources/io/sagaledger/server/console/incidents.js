@@ -46,7 +46,7 @@ function createIncidentItem(incident, status) {
         `: shards ${change.shards.join(", ")}`,
       ),
     ),
-    kind === "takeover" && incident.ongoing ? createTakeoverProgress(status) : "",
+    kind === "takeover" && incident.ongoing && status.has_quorum ? createTakeoverProgress(status) : "",
   );
 }
 
@@ -56,7 +56,9 @@ function createStateBadge({ kind, ongoing, start_ms: startMillis, end_ms: endMil
     return createBadge("warning", ongoing ? "ongoing" : "end not seen");
   }
   const seconds = (endMillis - startMillis) / 1000;
-  return kind === "restart" ? "" : createBadge("success", `ended after ${seconds.toFixed(1)} s`);
+  // The node samples its view five times per second.
+  const duration = seconds < 0.2 ? "less than 0.2" : seconds.toFixed(1);
+  return kind === "restart" ? "" : createBadge("success", `ended after ${duration} s`);
 }
 
 /** @param {Incident} incident */

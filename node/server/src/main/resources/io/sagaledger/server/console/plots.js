@@ -17,7 +17,7 @@ const PLOTS = [
   },
   {
     title: "Latency",
-    unit: "ms to the terminal state, all gateways",
+    unit: "ms to the terminal state, without groups and wait=accepted",
     series: [
       ["p50", "p50"],
       ["p99", "p99"],

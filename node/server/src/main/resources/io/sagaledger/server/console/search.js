@@ -3,7 +3,7 @@
 import { loadAccountDetails } from "./account.js";
 import { ApiError, fetchJson } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
-import { formatError } from "./format.js";
+import { formatError, formatTime } from "./format.js";
 import { createKeySearch } from "./keys.js";
 import { createGroupDetails, createTransferDetails } from "./transfer.js";
 
@@ -15,7 +15,8 @@ export async function runSearch() {
   const output = createElement("div", createElement("p.muted", "Loading…"));
   getElement("result").replaceChildren(output);
   try {
-    output.replaceChildren(...(await loadResult(getInput("query").value.trim())));
+    const result = await loadResult(getInput("query").value.trim());
+    output.replaceChildren(...result, createElement("p.muted", `Read at ${formatTime(Date.now())}`));
   } catch (error) {
     output.replaceChildren(createElement("p.error", formatError(error)));
   }
@@ -32,7 +33,11 @@ async function loadResult(query) {
     if (!isNotFound(error) && !(error instanceof ApiError && error.status === 400)) {
       throw error;
     }
-    return [createElement("p.muted", formatError(error)), createKeySearch(query)];
+    // The account can be the payee, to which the key is not scoped.
+    const key = ACCOUNT_AND_KEY_PATTERN.exec(query)?.[2];
+    const searches =
+      key === undefined ? [createKeySearch(query)] : [createKeySearch(key), createKeySearchButton(query)];
+    return [createElement("p.muted", formatError(error)), ...searches];
   }
 }
 

@@ -1,6 +1,7 @@
 /** @file The five sites with the shards that each owns, and the health summary in the page header. */
 
 /** @import {ClusterMap, Shard, Site, Status} from "./api.js" */
+import { getAuditFinding } from "./audit.js";
 import { createBadge, createDescriptionList, createElement, createSiteLabel, getElement } from "./dom.js";
 import { formatInteger, UNKNOWN_VALUE } from "./format.js";
 import { sumShards } from "./history.js";
@@ -30,6 +31,12 @@ export function renderStaleStatus(cause, otherAddresses) {
   );
   for (const badge of getElement("sites").querySelectorAll(".badge")) {
     badge.replaceWith(createBadge("warning", "unknown"));
+  }
+  for (const figure of getElement("sites").querySelectorAll("dd")) {
+    figure.textContent = UNKNOWN_VALUE;
+  }
+  for (const list of getElement("sites").querySelectorAll(".shards")) {
+    list.replaceChildren();
   }
   renderNodeLinks(otherAddresses);
 }
@@ -68,12 +75,22 @@ function createHealthBadge(status, isCurrent) {
   if (!status.has_quorum) {
     return createBadge("error", "No quorum");
   }
+  const unownedCount = findUnownedShards(status).length;
+  if (unownedCount > 0) {
+    return createBadge(
+      "error",
+      `Unavailable: ${unownedCount} ${unownedCount === 1 ? "shard has" : "shards have"} no owner`,
+    );
+  }
+  if (getAuditFinding() !== "") {
+    return createBadge("error", `Audit: ${getAuditFinding()}`);
+  }
   const unreachableCount = status.nodes.filter((node) => !node.reachable).length;
   if (unreachableCount > 0) {
     return createBadge("warning", `Degraded: ${unreachableCount} of ${status.nodes.length} nodes unreachable`);
   }
-  if (findUnownedShards(status).length > 0 || !isCurrent) {
-    return createBadge("warning", "Degraded: shards are unowned or recovering");
+  if (!isCurrent) {
+    return createBadge("warning", "Degraded: shards are recovering");
   }
   return createBadge("success", "Healthy");
 }

@@ -59,9 +59,10 @@ export function createTransferDetails(transfer) {
       ...(participants.some((name) => name)
         ? { Participants: participants.map((name) => name ?? UNKNOWN_VALUE).join(" → ") }
         : {}),
-      Amount: formatAmount(transfer.amount, currency),
+      [transfer.group_id === undefined ? "Amount" : "Amount of this leg"]: formatAmount(transfer.amount, currency),
       Captured: formatAmount(transfer.captured_amount, currency),
       ...(transfer.refunded_amount ? { Refunded: formatAmount(transfer.refunded_amount, currency) } : {}),
+      ...(transfer.refunded_amount === null ? { Refunded: "unknown" } : {}),
       Fee: formatAmount(transfer.fee, currency),
       Deadline: formatTime(transfer.deadline),
       ...(transfer.refund_of === undefined ? {} : { "Refund of": createSearchLink(transfer.refund_of) }),

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -123,6 +124,57 @@ class IncidentTimelineTest {
         assertThat(readIncidents().findValuesAsText("kind")).containsExactly("pause");
         assertThat(readIncidents().at("/0/start_ms").asLong()).isEqualTo(5_200);
         assertThat(readIncidents().at("/0/end_ms").asLong()).isEqualTo(12_000);
+    }
+
+    @Test
+    void lossOfTheQuorumLastsUntilAShardHasAnOwner() throws IOException {
+        recordSample(true, 1, 0, 0);
+        recordSample(false, NodeIds.NONE, 0, 1_000);
+        recordSample(true, NodeIds.NONE, 0, 4_000);
+
+        assertThat(listOngoingKinds()).contains("no_quorum");
+
+        recordSample(true, 1, 0, 9_000);
+        assertThat(listOngoingKinds()).isEmpty();
+    }
+
+    @Test
+    void recordsAStartAfterWhichNoShardGetsAnOwner() throws IOException {
+        recordSample(true, NodeIds.NONE, 0, 0);
+        recordSample(true, NodeIds.NONE, 0, 20_000);
+
+        assertThat(listOngoingKinds()).containsExactly("no_quorum");
+    }
+
+    @Test
+    void doesNotBlameTheOtherSitesForItsOwnIsolation() throws IOException {
+        recordSample(true, 1, 0, 0);
+        List<ClusterView.Node> peers = Stream.of("s2n1", "s3n1", "s4n1", "s5n1")
+                .map(name -> new ClusterView.Node(NodeIds.parse(name), null))
+                .toList();
+
+        timeline.recordSample(new ClusterView(false, peers), List.of(), 1_000);
+
+        assertThat(listOngoingKinds()).containsExactly("no_quorum");
+    }
+
+    @Test
+    void doesNotTakeTheLeasesThatExpiredDuringItsPauseForATakeover() throws IOException {
+        timeline.recordTick(0, 0);
+        recordSample(true, 1, 0, 0);
+
+        timeline.recordTick(9_000_000_000L, 9_000);
+        recordSample(true, NodeIds.NONE, 0, 9_000);
+
+        assertThat(readIncidents().findValuesAsText("kind")).containsExactly("pause");
+    }
+
+    private List<String> listOngoingKinds() throws IOException {
+        return readIncidents()
+                .valueStream()
+                .filter(incident -> incident.get("ongoing").asBoolean())
+                .map(incident -> incident.get("kind").asText())
+                .toList();
     }
 
     private IncidentFile restartTimeline(Path directory) throws IOException {
