@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Checks that all legs of a transfer group have its outcome, and that only the failed leg tells the cause. */
-record GroupChecker(FinalLedger ledger, WriteIndex writes) {
+record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker participants) {
     static boolean isLeg(Response.Transfer transfer) {
         return transfer.attributes().group() != null;
     }
@@ -69,6 +69,9 @@ record GroupChecker(FinalLedger ledger, WriteIndex writes) {
                     "%s contradicts %s",
                     read,
                     leg);
+            if (getMembership(leg).legIndex() == status.failedLegIndex()) {
+                participants.checkGroupReason(leg, status.reason());
+            }
         }
     }
 
@@ -81,6 +84,8 @@ record GroupChecker(FinalLedger ledger, WriteIndex writes) {
         return status.reason() == Reason.EXPIRED
                 || status.reason() == Reason.PAYER_FROZEN
                 || status.reason() == Reason.PAYER_CLOSED
+                || status.reason() == Reason.PAYER_SUSPENDED
+                || status.reason() == Reason.PAYEE_SUSPENDED
                 || status.reason() == Reason.CAPACITY_EXCEEDED;
     }
 }

@@ -125,7 +125,6 @@ public final class HistoryChecker {
         var changes = new ChangeLog(operations);
         operations.forEach(new ResponseChecker(ledger)::checkResponse);
         ledger.getTransfers().forEach(new OutcomeChecker(writes)::checkOutcome);
-        new GroupChecker(ledger, writes).checkGroups(operations);
         operations.stream()
                 .filter(read -> read.getResponse() instanceof Response.Accounts cut
                         && !new GroupCut(ledger, cut.accounts())
@@ -142,6 +141,7 @@ public final class HistoryChecker {
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         var participants = new ParticipantChecker(changes, observations, writes);
         ledger.getTransfers().forEach(participants::checkSuspension);
+        new GroupChecker(ledger, writes, participants).checkGroups(operations);
         operations.forEach(participants::checkIdRanges);
         participants.checkAccountLists(
                 operations, ledger.getAccounts(), cluster.getTopology().sharding());

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks suspensions, account id ranges and the lists of a participant's accounts. */
 record ParticipantChecker(ChangeLog changes, Observations observations, WriteIndex writes) {
@@ -40,6 +41,16 @@ record ParticipantChecker(ChangeLog changes, Observations observations, WriteInd
         }
         if (Observations.hasStep(transfer, Step.Name.HOLD) && !exemptions.contains(true)) {
             checkStatus(transfer, transfer.payer(), ParticipantStatus.ACTIVE);
+        }
+    }
+
+    /** Requires that a group which a suspension failed names a leg of the suspended participant. */
+    void checkGroupReason(Response.Transfer failedLeg, @Nullable Reason reason) {
+        if (reason == Reason.PAYER_SUSPENDED || reason == Reason.PAYEE_SUSPENDED) {
+            checkStatus(
+                    failedLeg,
+                    reason == Reason.PAYER_SUSPENDED ? failedLeg.payer() : failedLeg.payee(),
+                    ParticipantStatus.SUSPENDED);
         }
     }
 
