@@ -17,8 +17,12 @@ release of holds. The router also repeated an interrupted release at another rep
 `FencedCall` withholds a 504 until the deadline has passed, plus 500 ms for the difference between the node's estimate of log time and the
 owner's. An update therefore cannot take effect after any response to it. A `FencedWrite` without a key is never repeated by the router.
 
-Cost: an interrupted update gets its 504 after 4.5 s instead of about 0.5 s, and an interrupted release of holds gets 504 instead of failing over.
+That does not protect a client that gives up earlier, or loses its connection. So from feature level 4, each shard keeps the latest deadline
+of each account's or setting's updates for 4 s (`RecentUpdates`), and refuses an update whose deadline is over 250 ms earlier. Without that
+tolerance, concurrent updates at two sites would refuse each other. A release of holds overwrites no value, and has only the first rule.
+
+Cost: the snapshot of level 4 has the table, an overtaken update gets 503, an interrupted update gets its 504 after 4.5 s instead of about 0.5 s, and an interrupted release of holds gets 504 instead of failing over.
 
 ## Tests
 
-`StaleUpdateTest.reportsUnknownOutcomeOnlyAfterTheDeadlineOfTheUpdate`.
+`StaleUpdateTest.reportsUnknownOutcomeOnlyAfterTheDeadlineOfTheUpdate` and `OvertakenUpdateTest`.

@@ -2,6 +2,7 @@ package io.sagaledger.gateway;
 
 import static io.sagaledger.gateway.FakeBackend.OPERATOR_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.EventLoopGroup;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class StaleUpdateTest extends GatewayTestBase {
     private static final long PAUSE_MILLIS = 1_200;
@@ -110,6 +113,26 @@ class StaleUpdateTest extends GatewayTestBase {
             restartGateway(GatewayLimits.DEFAULT, null);
             slowLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
+    }
+
+    /** A shard can refuse such an update only if its deadline shows that it is older than a freeze that was sent during the pause. */
+    @Test
+    @ExpectedToFail(value = "K3", withExceptions = MultipleFailuresError.class)
+    void datesAnUpdateBeforeTheEndOfAShortPause() throws Exception {
+        assertThat(exchangeRaw(UPDATE)).startsWith("HTTP/1.1 200");
+        backend.fencedWrites.clear();
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> resume = pauseEventLoops(eventLoops);
+        Socket socket = sendRaw(UPDATE);
+        Thread.sleep(400);
+        resume.complete(null);
+        readResponses(socket);
+        assumeTrue(
+                !backend.fencedWrites.isEmpty() || System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(500),
+                "the host extended the pause");
+
+        assertAll(() -> assertThat(backend.fencedWrites)
+                .allMatch(write -> write.deadlineMillis() < FakeBackend.TIME_MILLIS + FencedWrite.TIMEOUT_MILLIS));
     }
 
     @Test

@@ -76,6 +76,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether an update is refused after one of the same account or setting that reached a node later. */
+    public boolean refusesOvertakenUpdates() {
+        return isAtLeast(LEVEL_4);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

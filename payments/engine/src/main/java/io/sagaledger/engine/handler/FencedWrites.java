@@ -25,6 +25,9 @@ final class FencedWrites implements KeyScope {
             ErrorCode.NO_QUORUM,
             "The write was not logged within %d ms. The request had no effect.".formatted(FencedWrite.TIMEOUT_MILLIS));
 
+    private static final Response.Problem OVERTAKEN = new Response.Problem(
+            ErrorCode.NO_QUORUM, "A later update was applied while this one was delayed. The request had no effect.");
+
     private final MachineState state;
     private final HistoryAppender history;
     private final UpdateKeys keys;
@@ -42,7 +45,19 @@ final class FencedWrites implements KeyScope {
         if (state.context.getTimeMillis() >= fenced.deadlineMillis()) {
             return new ApplyResult.Ready(EXPIRED);
         }
-        return fenced.key() == null ? executor.apply(caller, fenced.write()) : applyKeyedWrite(caller, fenced);
+        if (state.recentUpdates.isOvertaken(fenced)) {
+            return new ApplyResult.Ready(OVERTAKEN);
+        }
+        ApplyResult result =
+                fenced.key() == null ? executor.apply(caller, fenced.write()) : applyKeyedWrite(caller, fenced);
+        if (isApplied(result)) {
+            state.recentUpdates.recordUpdate(fenced);
+        }
+        return result;
+    }
+
+    private static boolean isApplied(ApplyResult result) {
+        return !(result instanceof ApplyResult.Ready(Response.Problem _) || result instanceof ApplyResult.Resubmit);
     }
 
     /** A refused write leaves its key unused. */
@@ -68,7 +83,7 @@ final class FencedWrites implements KeyScope {
             }
         }
         ApplyResult result = executor.apply(caller, fenced.write());
-        if (!(result instanceof ApplyResult.Ready(Response.Problem _) || result instanceof ApplyResult.Resubmit)) {
+        if (isApplied(result)) {
             history.appendUpdateKey(keys.hashKey(fenced), keys.createRecord(principal, fenced));
             state.capacity.recordTransfer(principal.participantId(), key.length());
             if (usesReserve) {

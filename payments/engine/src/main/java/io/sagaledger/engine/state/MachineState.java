@@ -33,6 +33,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.PartialReplies;
+import io.sagaledger.engine.table.RecentUpdates;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
@@ -81,6 +82,7 @@ public final class MachineState {
     public final CapacityGuard capacity;
     public final QuotaAllowances quotaAllowances;
     public final QuotaPools quotaPools;
+    public final RecentUpdates recentUpdates;
 
     /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
     public final NavigableSet<Long> suspendedGroupNumbers = new TreeSet<>();
@@ -112,6 +114,7 @@ public final class MachineState {
         capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, notices);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups);
         quotaPools = new QuotaPools(context, settings);
+        recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
@@ -240,6 +243,7 @@ public final class MachineState {
         quotaAllowances.writeTo(writer);
         quotaPools.writeTo(writer);
         writer.writeVarLong(lastOperatorWriteOffset);
+        recentUpdates.writeTo(writer);
         if (context.getRules().endsGroupsOnSuspension()) {
             writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
         }
@@ -289,6 +293,7 @@ public final class MachineState {
         public void readHeaderTail(ByteReader reader, MachineState state) {
             super.readHeaderTail(reader, state);
             state.lastOperatorWriteOffset = reader.readVarLong();
+            state.recentUpdates.restore(reader);
             if (state.context.getRules().endsGroupsOnSuspension()) {
                 state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
             }

@@ -1,0 +1,88 @@
+package io.sagaledger.engine.table;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RegisterCurrency;
+import io.sagaledger.model.operation.settings.RetireSigningSecrets;
+import io.sagaledger.model.operation.settings.RotateSigningSecret;
+import io.sagaledger.model.operation.settings.UpdateParticipant;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest deadline among the applied updates of each account or setting. A deadline is a fixed time after a node has read its update,
+ * so an update with an earlier one was overtaken on its way to the log.
+ */
+public final class RecentUpdates {
+    /** Concurrent updates can be logged in either order, because nodes differ in their clocks and in their distance to the owner. */
+    public static final long REORDERING_TOLERANCE_MILLIS = 250;
+
+    private final MachineContext context;
+
+    /** In the order of the last update, so that the expired ones lead. */
+    private final SequencedMap<String, Long> deadlineMillisByTarget = new LinkedHashMap<>();
+
+    public RecentUpdates(MachineContext context) {
+        this.context = context;
+    }
+
+    /** Returns whether {@code fenced} would overwrite an update that reached a node later. */
+    public boolean isOvertaken(FencedWrite fenced) {
+        Long latestMillis = deadlineMillisByTarget.get(findTarget(fenced.write()));
+        return latestMillis != null && fenced.deadlineMillis() < latestMillis - REORDERING_TOLERANCE_MILLIS;
+    }
+
+    public void recordUpdate(FencedWrite fenced) {
+        String target = findTarget(fenced.write());
+        if (target == null || !context.getRules().refusesOvertakenUpdates()) {
+            return;
+        }
+        long timeMillis = context.getTimeMillis();
+        while (!deadlineMillisByTarget.isEmpty()
+                && deadlineMillisByTarget.firstEntry().getValue() <= timeMillis) {
+            deadlineMillisByTarget.pollFirstEntry();
+        }
+        // A node whose clock is ahead must not block the updates of the others.
+        long deadlineMillis = Math.min(fenced.deadlineMillis(), timeMillis + FencedWrite.TIMEOUT_MILLIS);
+        deadlineMillisByTarget.putLast(
+                target, Math.max(deadlineMillis, deadlineMillisByTarget.getOrDefault(target, 0L)));
+    }
+
+    /** Returns null for a write that overwrites no value. */
+    private static @Nullable String findTarget(Request.Fenceable write) {
+        return switch (write) {
+            case UpdateAccount update -> "account " + update.account();
+            case PutParticipant put -> "participant " + put.name();
+            case UpdateParticipant update -> findTarget(update.change());
+            case RotateSigningSecret rotation -> "participant " + rotation.name();
+            case RetireSigningSecrets retirement -> "participant " + retirement.name();
+            case PutFee put -> "fee " + put.currency();
+            case RegisterCurrency registration -> "currency " + registration.currency();
+            case PutRetention _ -> "retention";
+            default -> null;
+        };
+    }
+
+    public void writeTo(ByteWriter writer) {
+        if (context.getRules().refusesOvertakenUpdates()) {
+            writer.writeList(deadlineMillisByTarget.entrySet(), (entry, output) -> {
+                output.writeString(entry.getKey());
+                output.writeVarLong(entry.getValue());
+            });
+        }
+    }
+
+    public void restore(ByteReader reader) {
+        if (context.getRules().refusesOvertakenUpdates()) {
+            deadlineMillisByTarget.putAll(reader.readMap(ByteReader::readVarLong));
+        }
+    }
+}

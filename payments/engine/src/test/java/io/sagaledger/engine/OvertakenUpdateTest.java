@@ -1,0 +1,91 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.engine.table.RecentUpdates;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Principal;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OvertakenUpdateTest {
+    private static final UpdateAccount FREEZE = new UpdateAccount(PAYER, AccountStatus.FROZEN, null);
+    private static final UpdateAccount REOPEN = new UpdateAccount(PAYER, AccountStatus.OPEN, null);
+
+    private final TestCluster cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
+
+    @BeforeEach
+    void createAccounts() {
+        cluster.createAccount(PAYER, null, 0);
+        cluster.createAccount(SAME_SHARD_PAYEE, null, 0);
+    }
+
+    @Test
+    void refusesOnlyTheUpdatesOfTheSameAccount() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        FencedWrite delayed = fenceWrite(REOPEN);
+        FencedWrite unrelated = fenceWrite(new UpdateAccount(SAME_SHARD_PAYEE, AccountStatus.FROZEN, null));
+        cluster.advanceTime(RecentUpdates.REORDERING_TOLERANCE_MILLIS + 1);
+        cluster.submitRequest(fenceWrite(FREEZE));
+
+        assertThat(cluster.submitRequest(unrelated)).isInstanceOf(Response.Account.class);
+        assertProblem(cluster.submitRequest(delayed), ErrorCode.NO_QUORUM);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.FROZEN);
+    }
+
+    @Test
+    void refusesAnOvertakenChangeOfTheSettings() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        FencedWrite delayed = fenceWrite(new PutFee("EUR", new Settings.FeeSchedule(1, 0)));
+        cluster.advanceTime(1_000);
+        cluster.awaitResponse(Principal.OPERATOR, fenceWrite(new PutFee("EUR", new Settings.FeeSchedule(2, 0))));
+
+        assertProblem(cluster.awaitResponse(Principal.OPERATOR, delayed), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
+    void appliesConcurrentUpdatesInEitherOrder() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        FencedWrite concurrent = fenceWrite(REOPEN);
+        cluster.advanceTime(RecentUpdates.REORDERING_TOLERANCE_MILLIS);
+        cluster.submitRequest(fenceWrite(FREEZE));
+
+        assertThat(cluster.submitRequest(concurrent)).isInstanceOf(Response.Account.class);
+    }
+
+    @Test
+    void letsNeitherARefusedUpdateNorAFastClockBlockOthers() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        Principal stranger = cluster.createParticipant("stranger", null);
+        cluster.submitRequest(new FencedWrite(FREEZE, Long.MAX_VALUE, null));
+        FencedWrite delayed = fenceWrite(REOPEN);
+        cluster.advanceTime(1_000);
+        assertProblem(cluster.submitRequest(stranger, fenceWrite(FREEZE)), ErrorCode.FORBIDDEN);
+
+        assertThat(cluster.submitRequest(delayed)).isInstanceOf(Response.Account.class);
+    }
+
+    @Test
+    void keepsTheRuleOfLevel3() {
+        FencedWrite delayed = fenceWrite(REOPEN);
+        cluster.advanceTime(1_000);
+        cluster.submitRequest(fenceWrite(FREEZE));
+
+        assertThat(cluster.submitRequest(delayed)).isInstanceOf(Response.Account.class);
+    }
+
+    private FencedWrite fenceWrite(Request.Fenceable write) {
+        return new FencedWrite(write, cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS, null);
+    }
+}
