@@ -9,8 +9,12 @@ Found by a model acting as an independent tester. A payroll of 20,000 lines ende
 ## Fix
 
 Batches have a backend without `tcp-ut`, which tracks the same health checks. Removing the option everywhere would have left reads on a silent connection waiting for a minute.
-The cost: a batch with unacknowledged data on one silent connection to a healthy node now waits for `timeout server`, and operators edit two lists of addresses.
+
+That was not enough. On three busy cores, four of five reruns still lost the payroll, and the three with HAProxy's log showed why: two checks of 350 ms had timed out, and `shutdown-sessions` ended the batch.
+That backend now keeps its running batches, which also lets a stopping node finish them.
+
+The cost: a batch at a paused site, or one with unacknowledged data on one silent connection to a healthy node, now waits for `timeout server`, and operators edit two lists of addresses.
 
 ## Test
 
-`HaproxyConfigTest.keepsABatchWhoseBodyTheNodeReadsLate`.
+`HaproxyConfigTest.keepsABatchWhoseBodyTheNodeReadsLate` and `keepsARunningBatchWhenItsNodeFailsTheHealthChecks`.

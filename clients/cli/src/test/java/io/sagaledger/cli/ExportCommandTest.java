@@ -63,6 +63,12 @@ class ExportCommandTest {
     }
 
     @Test
+    void refusesAnEmptyParticipantInsteadOfExportingEveryBank() {
+        assertThat(files.runExport("unset.csv", "--participant=")).isEqualTo(2);
+        assertThat(files.outputDirectory().resolve("unset.csv")).doesNotExist();
+    }
+
+    @Test
     void reconcilesTheBalancesOfEachParticipant() throws Exception {
         files.assertReconciled(client, BANK);
         files.assertReconciled(client, OTHER_BANK);

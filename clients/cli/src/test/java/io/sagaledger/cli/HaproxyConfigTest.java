@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,14 +48,21 @@ class HaproxyConfigTest {
     private final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
     private final Set<String> repeatedPaths = ConcurrentHashMap.newKeySet();
 
+    /** Without the health checks, a pause of this process cannot mark the node as down. */
+    private static final String HEALTH_CHECKS = "default-server .*| track \\S+";
+
+    @TempDir
+    private Path directory;
+
+    private volatile boolean failsChecksDuringBatch;
     private HttpServer node;
     private Process proxy;
     private int port;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    @BeforeEach
-    void startProxy(@TempDir Path directory) throws Exception {
+    /** Omits the lines that match {@code omittedPattern}, and those of TLS and of the other sites. */
+    private void startProxy(String omittedPattern) throws Exception {
         node = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
         node.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -64,10 +70,10 @@ class HaproxyConfigTest {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
         }
-        // Without the health checks, a pause of this process cannot mark the node as down.
         String config = Files.readString(Path.of("../../deploy/haproxy.cfg"))
                 .replace(":7000", ":" + port)
-                .replaceAll("(?m)^ *(server s[2-5]|default-server) .*\n| track \\S+", "")
+                .replaceAll("(?m)^ *(server s[2-5]|default-server ssl) .*\n", "")
+                .replaceAll(omittedPattern, "")
                 .replace("192.0.2.1:7100", "127.0.0.1:" + node.getAddress().getPort());
         proxy = ReverseProxy.HAPROXY.startProcess(directory, config);
         await().atMost(Duration.ofMinutes(1))
@@ -85,7 +91,8 @@ class HaproxyConfigTest {
     }
 
     @Test
-    void repeatsOnlyRequestsWhoseRouteUsesTheKeyHeader() {
+    void repeatsOnlyRequestsWhoseRouteUsesTheKeyHeader() throws Exception {
+        startProxy(HEALTH_CHECKS);
         List<CompletableFuture<Integer>> statuses = Stream.concat(KEYED_PATHS.stream(), UNKEYED_PATHS.stream())
                 .map(path -> sendRequest(client, port, path))
                 .toList();
@@ -96,12 +103,29 @@ class HaproxyConfigTest {
 
     @Test
     void keepsABatchWhoseBodyTheNodeReadsLate() throws Exception {
+        startProxy(HEALTH_CHECKS);
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/batch"))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[32 << 20]))
                 .build();
 
         assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void keepsARunningBatchWhenItsNodeFailsTheHealthChecks() throws Exception {
+        failsChecksDuringBatch = true;
+        // An empty pattern omits nothing.
+        startProxy("");
+
+        int status = await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> sendRequest(client, port, "/v1/batch")
+                                .exceptionally(_ -> 0)
+                                .join(),
+                        _ -> requestedPaths.contains("/v1/batch"));
+
+        assertThat(status).isEqualTo(200);
     }
 
     private static CompletableFuture<Integer> sendRequest(HttpClient client, int port, String path) {
@@ -123,7 +147,9 @@ class HaproxyConfigTest {
                 }
             }
             exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(200, -1);
+            boolean failsCheck =
+                    failsChecksDuringBatch && path.equals("/readyz") && requestedPaths.contains("/v1/batch");
+            exchange.sendResponseHeaders(failsCheck ? 503 : 200, -1);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

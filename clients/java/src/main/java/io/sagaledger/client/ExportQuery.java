@@ -18,6 +18,13 @@ public record ExportQuery(
         @Nullable String cursor) {
     private static final int MAX_LIMIT = 1_000;
 
+    public ExportQuery {
+        // A node takes an empty query value as absent, and would return every participant's rows.
+        if (participant != null && participant.isEmpty()) {
+            throw new IllegalArgumentException("participant must be a name or null, and not empty");
+        }
+    }
+
     public ExportQuery(int shard, TimeRange range, @Nullable String participant) {
         this(shard, range, participant, MAX_LIMIT, null);
     }

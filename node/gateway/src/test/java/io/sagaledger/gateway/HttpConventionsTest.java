@@ -7,6 +7,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
@@ -75,6 +76,18 @@ class HttpConventionsTest extends GatewayTestBase {
         assertThat(sendPost(requestLine, "Accept: */*", LINE))
                 .startsWith("HTTP/1.1 200")
                 .contains("balance");
+    }
+
+    @Test
+    void resetsTheConnectionOfAnUnfinishedStreamWithoutChunks() throws Exception {
+        try (Socket socket = sendRaw(
+                "GET /v1/events HTTP/1.0\r\nAuthorization: Bearer " + FakeBackend.OPERATOR_TOKEN + "\r\n\r\n")) {
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+            gateway.close();
+
+            assertThatExceptionOfType(SocketException.class).isThrownBy(socket.getInputStream()::readAllBytes);
+        }
     }
 
     @ParameterizedTest

@@ -61,8 +61,9 @@ final class HttpVerdictSender implements VerdictSender {
     }
 
     private void sendAttempt(String path, String body, int attemptIndex) {
-        HttpRequest request = HttpRequest.newBuilder(
-                        nodeUrls.get(attemptIndex % nodeUrls.size()).resolve(path))
+        // URI.resolve would drop the path of a reverse proxy's URL.
+        String baseUrl = nodeUrls.get(attemptIndex % nodeUrls.size()).toString().replaceFirst("/+$", "");
+        HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path))
                 .timeout(REQUEST_TIMEOUT)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")

@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpVerdictSenderTest {
     @ParameterizedTest
     @ValueSource(ints = {408, 424, 429, 500, 502, 503, 504})
-    void repeatsVerdictAfterTemporaryFailure(int status) throws Exception {
+    void repeatsVerdictBelowTheBasePathAfterTemporaryFailure(int status) throws Exception {
         var remainingRequests = new CountDownLatch(2);
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
+        server.createContext("/ledger/v1/transfers/a/verdict", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(remainingRequests.getCount() == 2 ? status : 200, -1);
                 remainingRequests.countDown();
@@ -26,7 +26,7 @@ class HttpVerdictSenderTest {
         });
         server.start();
         try {
-            URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+            URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/ledger/");
 
             new HttpVerdictSender(List.of(url), "token")
                     .sendVerdict(new LateVerdict("a", ApprovalRequest.Type.APPROVE, 1, Decision.APPROVED));

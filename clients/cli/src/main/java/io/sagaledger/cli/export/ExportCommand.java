@@ -130,6 +130,9 @@ public final class ExportCommand implements Callable<Integer> {
         if (content == Content.BALANCES && (range.from() != null || accountId != null || allowsTruncated)) {
             throw new IllegalArgumentException("--type=balances takes none of --from, --account and --allow-truncated");
         }
+        if (participant != null && participant.isEmpty()) {
+            throw new IllegalArgumentException("--participant must not be empty");
+        }
         if (details && content != Content.ENTRIES) {
             throw new IllegalArgumentException("--details needs --type=entries");
         }

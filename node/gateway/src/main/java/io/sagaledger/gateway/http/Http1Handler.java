@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -164,6 +165,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
                     new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(responseHead.status()));
             setHeaders(response, responseHead);
             HttpUtil.setTransferEncodingChunked(response, supportsChunks);
+            if (!supportsChunks) {
+                // A regular close would mark the body as complete. With this, the kernel resets the connection instead,
+                // also after a crash.
+                setLingerSeconds(0);
+            }
             channel.write(response, connection.trackWrite(0));
         }
 
@@ -187,6 +193,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         private void writeLastMessage(HttpObject message, ChannelPromise promise) {
             channel.write(message, promise.addListener(write -> {
                 getMemory().releaseRetainedBytes();
+                if (!supportsChunks && write.isSuccess()) {
+                    setLingerSeconds(-1);
+                }
                 if (!keepAlive || !write.isSuccess()) {
                     closeAfterRequest();
                     return;
@@ -196,6 +205,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
                     channel.eventLoop().execute(Http1Handler.this::processMessages);
                 }
             }));
+        }
+
+        private void setLingerSeconds(int seconds) {
+            if (channel.isOpen()) {
+                channel.config().setOption(ChannelOption.SO_LINGER, seconds);
+            }
         }
 
         /** Closing a socket with unread input resets it, which can destroy the response before the client reads it. */
