@@ -12,6 +12,7 @@ import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.simulator.fault.ArchiveOutages;
+import io.sagaledger.simulator.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -54,6 +55,38 @@ class ExportScenarioTest {
         scenario.cluster.getArchive().setOutage(() -> true);
         assertThat(scenario.awaitError(scenario.submitRequest("s5n1", createRequest(TimeRange.ALL, null))))
                 .isEqualTo(ErrorCode.ARCHIVE_UNAVAILABLE);
+    }
+
+    @Test
+    void answersPagesThatWereQueuedWhenTheReplicaInstalledASnapshot() {
+        scenario.runFor(SECOND);
+        var process = scenario.getNode("s5n1").findProcess();
+        process.getReadThreads().suspendTasks();
+        List<Operation> reads = Stream.generate(
+                        () -> scenario.submitRequest("s5n1", createRequest(TimeRange.ALL, null)))
+                .limit(2)
+                .toList();
+        scenario.runFor(SECOND);
+        Runnable reconnect = scenario.isolateNodes("s5n1");
+        long newAccount = scenario.createAccount(0);
+        for (int round = 0; round < 5; round++) {
+            scenario.client.executeAll(
+                    scenario.getNode("s1n1"),
+                    Stream.generate(() -> scenario.createTransfer(newAccount, payee, 1))
+                            .limit(100)
+                            .toList(),
+                    Response.Transfer.class);
+        }
+        long appliedIndex = scenario.getNode("s1n1").findProcess().getAppliedIndex(0);
+        reconnect.run();
+        scenario.runUntil(() -> process.getAppliedIndex(0) >= appliedIndex, Scenario.TIMEOUT_NANOS);
+
+        process.getReadThreads().resumeTasks();
+
+        scenario.runUntil(() -> reads.stream().allMatch(Operation::isDone), Scenario.TIMEOUT_NANOS);
+        scenario.runFor(SECOND);
+        assertThat(process.isAlive()).isTrue();
+        assertThat(executeRead(4, createRequest(TimeRange.ALL, null))).isInstanceOf(Response.ExportPage.class);
     }
 
     private List<AccountEntry> exportEntries(TimeRange range) {

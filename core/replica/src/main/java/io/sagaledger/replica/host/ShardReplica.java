@@ -347,6 +347,8 @@ final class ShardReplica implements ReplicaView {
     void onSnapshotNeeded(int sourceNode) {
         installing = true;
         stopServing();
+        // An open read would combine the installed history with the state that the snapshot replaces.
+        results.interruptAll();
         installations.addInstallation(() -> startInstallation(sourceNode));
     }
 
