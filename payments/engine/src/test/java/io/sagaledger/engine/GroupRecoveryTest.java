@@ -13,6 +13,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,6 +96,108 @@ class GroupRecoveryTest {
 
         assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
         assertPaidOnce();
+    }
+
+    /** Shard 0 loses the group, shard 1 only its commit, and shard 2 keeps the credit. The digits are the shards that reconcile. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "01 12 02 retry",
+                "12 01 02 retry",
+                "01 deliver 12 02 retry",
+                "retry 01 12 02",
+                "retry 12 01 02",
+                "01 retry 12 02",
+                "01 12 retry 02",
+                "01 02 retry deliver 12",
+                "01 12 02 deliver retry"
+            })
+    void paysALegOnceWhoseCommitAndGroupWereLost(String steps) {
+        long[] terms = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[2], 10};
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        TransferId id = fixture.startGroup("key", terms);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.awaitOutcome(id);
+        coordinatorRollback.run();
+        payerRollback.run();
+
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "retry" -> id = fixture.startGroup("key", terms);
+                case "deliver" -> deliverMessagesBetween(0, 1);
+                default -> cluster.reconcileShards(step.charAt(0) - '0', step.charAt(1) - '0');
+            }
+        }
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+        assertReusedKeyPaysAgain(terms);
+    }
+
+    /** Shard 1 learns of the commit only from the credit that shard 2 sends to it. */
+    @Test
+    void paysALegOnceThatACreditHasCommitted() {
+        long[] terms = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10, PAYERS[2], PAYEES[1], 5};
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.startGroup("key", terms);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+        cluster.getOwner(0).outbox.removeIf(message -> message.destination() == 1);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[1]).balance() > 0);
+        rollback.run();
+        cluster.reconcileShards(0, 1);
+        cluster.reconcileShards(0, 2);
+        cluster.deliverAllMessages();
+
+        fixture.runGroup("key", terms);
+
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 15L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysEveryLegOfAReusedKeyWhoseGroupSurvived(boolean coordinatorLosesTheCommit) {
+        TransferId id = fixture.startGroup("key", LOCAL_LEGS);
+        cluster.deliverMessage(0);
+        Runnable rollback = cluster.prepareRollback(coordinatorLosesTheCommit ? 0 : 1);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[1]).balance() > 0);
+        if (!coordinatorLosesTheCommit) {
+            fixture.awaitOutcome(id);
+        }
+        rollback.run();
+        cluster.reconcileShards();
+        fixture.awaitOutcome(id);
+
+        assertReusedKeyPaysAgain(LOCAL_LEGS);
+    }
+
+    private void assertReusedKeyPaysAgain(long[] terms) {
+        cluster.advanceTime(Duration.ofDays(30).toMillis());
+        cluster.changeOwners();
+
+        fixture.runGroup("key", terms);
+
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(960L, 980L, 1_000L);
+    }
+
+    private void deliverMessagesBetween(int firstShard, int secondShard) {
+        for (int round = 0; round < 10; round++) {
+            deliverFirstMessage(firstShard, secondShard);
+            deliverFirstMessage(secondShard, firstShard);
+        }
+    }
+
+    private void deliverFirstMessage(int source, int destination) {
+        var outbox = cluster.getOwner(source).outbox;
+        outbox.stream()
+                .filter(message -> message.destination() == destination)
+                .findFirst()
+                .ifPresent(message -> {
+                    outbox.remove(message);
+                    outbox.addFirst(message);
+                    cluster.deliverMessage(source);
+                });
     }
 
     @Test

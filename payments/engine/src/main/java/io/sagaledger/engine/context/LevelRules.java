@@ -159,6 +159,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a shard remembers the legs that it pays after their coordinator may have lost the group, so that a retry adopts them. */
+    public boolean recordsUnconfirmedLegs() {
+        return isAtLeast(LEVEL_4);
+    }
+
     // Identifiers
 
     /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */

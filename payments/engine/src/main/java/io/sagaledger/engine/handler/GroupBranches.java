@@ -4,12 +4,14 @@ import io.sagaledger.engine.group.Branch;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.reconciliation.UnconfirmedLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -24,27 +26,40 @@ final class GroupBranches {
     private final MachineState state;
     private final SagaEngine engine;
     private final SagaStarter starter;
+    private final UnconfirmedLegs unconfirmedLegs;
 
     GroupBranches(MachineState state, SagaEngine engine, SagaStarter starter) {
         this.state = state;
         this.engine = engine;
         this.starter = starter;
+        unconfirmedLegs = new UnconfirmedLegs(state);
     }
 
     /** Returns the group's first leg after its first steps, or null if the branch does not start that. */
     Response.@Nullable Transfer openBranch(GroupMessage.OpenBranch request) {
         Branch existing = state.groups.findBranch(request.groupId());
         if (existing != null) {
+            unconfirmedLegs.confirmBranch(existing);
             reportBranch(existing);
             return null;
         }
         SagaDetails details = SagaDetails.decode(request.details());
+        GroupMembership group = Objects.requireNonNull(details.attributes().group());
+        boolean retriesLostGroup = unconfirmedLegs.isRetry(group);
+        if (retriesLostGroup) {
+            closeEarlierBranches(group);
+        }
         Reason refusal = request.abortReason() != null ? request.abortReason() : abortWithoutCapacity(request);
         List<Branch.Side> sides = new ArrayList<>();
         Response.Transfer firstLeg = null;
         for (GroupLeg leg : request.legs()) {
             if (!isOwnAccount(leg.payer())) {
                 sides.add(Branch.Side.ofPayee(leg));
+                continue;
+            }
+            LegStatus paidLeg = retriesLostGroup ? unconfirmedLegs.findPaidLeg(group.withLegIndex(leg.index())) : null;
+            if (paidLeg != null) {
+                sides.add(new Branch.Side(leg, paidLeg, false));
                 continue;
             }
             Saga saga = starter.startLeg(leg, details, request.deadlineMillis(), refusal);
@@ -54,8 +69,10 @@ final class GroupBranches {
                 refusal = Reason.GROUP_FAILED;
             }
         }
-        Branch branch = Branch.create(
-                Objects.requireNonNull(details.attributes().group()), request.participantId(), false, sides);
+        if (retriesLostGroup) {
+            unconfirmedLegs.removeRetriedLegs(group);
+        }
+        Branch branch = Branch.create(group, request.participantId(), false, sides);
         // A branch that was refused as a whole takes no memory, because the refusal may be for lack of it.
         if (refusal == null || sides.stream().anyMatch(Branch.Side::isDebitPending)) {
             state.groups.putBranch(branch);
@@ -65,6 +82,15 @@ final class GroupBranches {
         }
         reportBranch(branch);
         return firstLeg;
+    }
+
+    /** The coordinator has started {@code retry} with an unused key, so it has lost every other group with that key. */
+    private void closeEarlierBranches(GroupMembership retry) {
+        state.groups.listBranches().stream()
+                .map(Branch::getGroupId)
+                .filter(id -> id.keyHash() == retry.groupId().keyHash())
+                .toList()
+                .forEach(this::closeBranch);
     }
 
     /** The coordinator has checked its own capacity before it accepted the request. */
@@ -138,6 +164,7 @@ final class GroupBranches {
         applyDecision(new GroupMessage.Decision(groupId, Reason.LOST_IN_RECOVERY));
         Branch branch = state.groups.findBranch(groupId);
         if (branch != null) {
+            unconfirmedLegs.removeUnpaidLegs(branch);
             state.legs.removeBranch(branch);
         }
     }

@@ -85,7 +85,10 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater) {
         findings.groupIds().stream()
                 .map(state.groups::findBranch)
                 .filter(Objects::nonNull)
-                .forEach(branch -> state.groups.putBranch(branch.withCommit()));
+                .forEach(branch -> {
+                    state.groups.putBranch(branch.withCommit());
+                    new UnconfirmedLegs(state).confirmBranch(branch);
+                });
     }
 
     void applyChannelReset(int peerShard) {

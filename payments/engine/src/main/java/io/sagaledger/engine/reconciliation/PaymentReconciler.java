@@ -144,6 +144,9 @@ public final class PaymentReconciler implements ChannelReconciler {
             context.broadcastMessage(new Message.SettingsSnapshot(state.settings.getSettings()));
         }
         reconcileFees(peerShard, report.sentFees());
+        if (context.getRules().recordsUnconfirmedLegs() && !state.losses.isReconciling(peerShard)) {
+            new UnconfirmedLegs(state).recordLegs(peerShard);
+        }
         state.losses.setReconciling(peerShard, true);
         if (context.getRules().repairsLosses()) {
             recordVanishedCredits(peerShard, report);

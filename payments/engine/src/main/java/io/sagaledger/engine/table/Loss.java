@@ -31,7 +31,7 @@ public record Loss(Losses.Transfer transfer, State state, long stateValue, int b
         BOOKING(6, true),
         /** The value is the account to which the operator has booked the loss. */
         BOOKED(7, false),
-        /** Another shard has paid this leg of a group that this shard has lost. The value is the hash of the group's legs. */
+        /** A leg that the retry of a lost group must not pay again. The value is the hash of the group's legs. */
         SURVIVING_LEG(8, false);
 
         private static final CodeTable<State> CODES = new CodeTable<>("loss state", List.of(values()));

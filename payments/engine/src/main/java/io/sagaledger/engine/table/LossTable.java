@@ -195,6 +195,10 @@ public final class LossTable {
         reconcilingShards.set(peerShard, reconciling);
     }
 
+    public boolean isReconciling(int peerShard) {
+        return reconcilingShards.get(peerShard);
+    }
+
     /** Returns whether findings may be about to change {@code loss}. */
     public boolean isReconciling(Loss loss) {
         return loss.transfer().hasPayee() && reconcilingShards.get(getPeerShard(loss));
