@@ -35,7 +35,8 @@ class FanOutTest extends GatewayTestBase {
         String lines = ("{'op':" + fields + "}\n").repeat(LINE_COUNT) + "{'op':'get_account','id':1}\n";
         CompletableFuture<HttpResponse<String>> response = client.sendAsync(
                 buildRequest(PAYER_TOKEN, "POST /v1/batch", lines).build(), HttpResponse.BodyHandlers.ofString());
-        while (backend.requests.stream().noneMatch(GetAccount.class::isInstance)) {
+        while (backend.deferredResponses.isEmpty()
+                || backend.requests.stream().noneMatch(GetAccount.class::isInstance)) {
             Thread.sleep(10);
         }
         // The confirmed read of the last refund's original can follow the last line.
