@@ -1,6 +1,7 @@
 package io.sagaledger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.consensus.NodeIds;
@@ -12,11 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Starts a cluster on committed data directories. A failure means that a change has made existing data unreadable. */
 @Timeout(180)
@@ -24,16 +28,7 @@ class FormatFixtureTest {
     @Test
     void servesDataOfFormatVersion1(@TempDir Path directory) throws Exception {
         try (InProcessCluster cluster = new InProcessCluster(directory)) {
-            removeInitialData(cluster);
-            extractFixture("/format-1.zip", directory);
-            for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
-                cluster.replaceConfigLine(line);
-            }
-            // The fixture's keys would otherwise have expired a day after it was written.
-            Files.writeString(
-                    directory.resolve(ClusterInitializer.CONFIG_FILE),
-                    "retention_hours: 876000\n",
-                    StandardOpenOption.APPEND);
+            installFixture(cluster, directory);
             cluster.startAllNodes();
 
             // Both holds were open when the fixture was written, and their deadlines have passed since.
@@ -61,6 +56,40 @@ class FormatFixtureTest {
                             .asInt())
                     .isOne();
         }
+    }
+
+    /** The fixture has no witness, like the hosts of 0.1.0 after a reboot. */
+    @Test
+    @ExpectedToFail(value = "F49", withExceptions = MultipleFailuresError.class)
+    void resumesOnFormatVersion1AfterRebootsWithOneSiteAway(@TempDir Path directory) throws Exception {
+        try (InProcessCluster cluster = new InProcessCluster(directory)) {
+            installFixture(cluster, directory);
+            for (int node = 0; node < NodeIds.SITE_COUNT - 1; node++) {
+                cluster.startNode(node);
+            }
+
+            // Four rebooted sites are promised to resume within 10 s.
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(12);
+            cluster.waitUntil(() -> cluster.sendRequest(0, "GET", "/readyz", "").statusCode() == 200
+                    || System.nanoTime() - deadlineNanos > 0);
+            int status = cluster.sendRequest(0, "GET", "/readyz", "").statusCode();
+
+            assertThat(status).isIn(200, 503);
+            assertAll(() -> assertThat(status).isEqualTo(200));
+        }
+    }
+
+    private static void installFixture(InProcessCluster cluster, Path directory) throws IOException {
+        removeInitialData(cluster);
+        extractFixture("/format-1.zip", directory);
+        for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
+            cluster.replaceConfigLine(line);
+        }
+        // The fixture's keys would otherwise have expired a day after it was written.
+        Files.writeString(
+                directory.resolve(ClusterInitializer.CONFIG_FILE),
+                "retention_hours: 876000\n",
+                StandardOpenOption.APPEND);
     }
 
     private static void checkBalances(InProcessCluster cluster) throws Exception {

@@ -2,6 +2,7 @@ package io.sagaledger.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class PeerTransportTest {
@@ -133,6 +136,22 @@ class PeerTransportTest {
                     .contains("the dialer has peer protocol version=1 and the acceptor has version=3");
         }
         assertThat(deliveries).isEmpty();
+    }
+
+    /** Release 0.2.0 speaks version 2, and promised that later upgrades go node by node. */
+    @Test
+    @ExpectedToFail(value = "K30", withExceptions = MultipleFailuresError.class)
+    void acceptsProtocolVersion2() throws Exception {
+        var handshake = new ByteWriter();
+        handshake.writeInt(2);
+        handshake.writeString("another-cluster");
+
+        try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
+            String refusal = exchangeHandshake(socket, handshake.toByteArray());
+
+            assertThat(refusal).isNotEmpty();
+            assertAll(() -> assertThat(refusal).doesNotContain("peer protocol version=2"));
+        }
     }
 
     @Test
