@@ -25,6 +25,7 @@ Catching the exception would not do: the balance has already been reduced, and t
 | `applyReply`, `checkSagaCanEndWithout`, `CreditRepeater.applyResult` | Only a message that a channel duplicates or delivers after its reset |
 | `QuotaPools`, `RefundCounters`, `Ledger.getAccount` | None. `findCurrentPool` and `Authorizer` check first, and accounts and participants are never deleted. |
 
-The last three rows come from reading the code.
+The last three rows come from reading the code. The replay generator's random commands and forced recoveries also ran at level 4 with 200 seeds, and reached no throw.
 
 **Tests.** `OverflowTest`, and `ReplayTest.continuesLogAtWhichReleaseHalted` on a log that 0.3.0 wrote up to its halt.
+A real cluster of 0.3.0 that had halted this way started with the fix at level 3, settled every transfer and passed the deep audit.

@@ -2,11 +2,13 @@ package io.sagaledger.cli.compatibility;
 
 import static io.sagaledger.cli.compatibility.ApiRequest.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,8 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,10 +33,14 @@ class ReleasedBinariesTest {
     private static final String PROGRAM_SOURCE =
             "src/test/java/io/sagaledger/cli/compatibility/ReleasedClientProgram.java";
 
+    private static final String ERROR_LOG = "command.log";
+    private static final List<String> SITES = List.of("s1", "s2", "s3", "s4", "s5");
+
     @TempDir
     private Path directory;
 
     private Path releaseDirectory;
+    private LocalCluster cluster;
 
     @AfterEach
     void stopCluster() throws IOException {
@@ -43,39 +49,86 @@ class ReleasedBinariesTest {
         }
     }
 
+    @FunctionalInterface
+    private interface Procedure {
+        void upgradeCluster(String holdId) throws Exception;
+    }
+
     @ParameterizedTest
     @CsvSource({"0.2.0,", "0.2.0,s1", "0.1.0,", "0.1.0,s1"})
     void upgradesUnderLoadAndServesReleasedClients(String version, String absentSite) throws Exception {
+        runUnderLoad(version, holdId -> {
+            upgradeSites(absentSite);
+            awaitLevel(FeatureLevel.OLDEST_WRITTEN);
+            checkReleasedCommands(holdId);
+            cluster.startNodes();
+            finalizeUpgrade();
+        });
+    }
+
+    @Test
+    @Timeout(900)
+    void upgradesNodeByNodeAndRollsBackUntilFinalization() throws Exception {
+        runUnderLoad("0.3.0", holdId -> {
+            for (String site : List.of("s1", "s2", "s3")) {
+                upgradeSite(site);
+            }
+            checkReleasedCommands(holdId);
+            runReleasedCommand("transfer-group create --key mixed --leg 1001:1002:7 --leg 1002:1001:7");
+            assertThatThrownBy(() -> runCurrentCommand("finalize-upgrade"))
+                    .hasMessageContaining("whose highest level is 3");
+
+            // With the other old site stopped, only this release can send the snapshots.
+            runReleasedCommand("dev fault --directory cluster stop s4 s5");
+            cluster.getFaults().wipeNodes(List.of("s4"));
+            startReleasedSite("s4");
+            upgradeSite("s4");
+            upgradeSite("s5");
+            awaitLevel(FeatureLevel.LEVEL_3);
+            runReleasedCommand("backup --output unfinalized-backup");
+            runReleasedCommand(
+                    "restore --rehearsal --backup unfinalized-backup --directory restored --nodes-per-site 1");
+
+            for (String site : SITES) {
+                runReleasedCommand("dev fault --directory cluster stop " + site);
+                startReleasedSite(site);
+            }
+            runReleasedCommand("audit --deep");
+            for (String site : SITES) {
+                upgradeSite(site);
+            }
+            finalizeUpgrade();
+
+            runReleasedCommand("dev fault --directory cluster stop s1");
+            assertThat(startReleasedCommand("node --config cluster/sagaledger.yaml --id s1n1")
+                            .waitFor())
+                    .isEqualTo(78);
+            upgradeSite("s1");
+        });
+    }
+
+    private void runUnderLoad(String version, Procedure procedure) throws Exception {
         releaseDirectory = Path.of(System.getProperty("releases.directory"), version);
         runReleasedCommand("dev up --directory cluster --nodes-per-site 1 --shards 10 --network wan --base-port 0");
-        LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"));
-        ApiClient api = new ApiClient(
-                cluster.getNodes().getLast().url(),
-                Map.of(OPERATOR, cluster.readClusterFile().getOperatorToken()));
-        createAccounts(api);
+        cluster = LocalCluster.open(directory.resolve("cluster"));
+        createAccounts(createClient(SITES.getLast()));
         String holdId = runJsonCommand("transfer hold --payer 1001 --payee 1002 --amount 500 --timeout-ms 3600000")
                 .get("id")
                 .asText();
 
         Path programLog = directory.resolve("program.log");
-        Process program = startClientProgram(cluster, programLog);
+        Process program = startClientProgram(programLog);
         try {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() ->
                             assertThat(Files.readAllLines(programLog)).contains(ReleasedClientProgram.STARTED_LINE));
-            upgradeSites(cluster, absentSite);
-            await().atMost(Duration.ofSeconds(30))
-                    .until(() ->
-                            api.fetchJson("/v1/status").path("feature_level").asInt() == FeatureLevel.LATEST);
-            checkReleasedCommands(holdId);
-            cluster.startNodes();
+            procedure.upgradeCluster(holdId);
 
             program.getOutputStream().close();
             int exitCode = program.waitFor();
             assertThat(exitCode).as(Files.readString(programLog)).isZero();
             System.out.printf(
-                    "version=%s absentSite=%s %s%n",
-                    version, absentSite, Files.readAllLines(programLog).getLast());
+                    "version=%s %s%n", version, Files.readAllLines(programLog).getLast());
         } finally {
             program.destroyForcibly();
         }
@@ -102,17 +155,58 @@ class ReleasedBinariesTest {
     }
 
     /** Leaves {@code absentSite}, unless it is null, stopped with the data of the release. */
-    private void upgradeSites(LocalCluster cluster, String absentSite) throws Exception {
+    private void upgradeSites(String absentSite) throws Exception {
         if (absentSite != null) {
             runReleasedCommand("dev fault --directory cluster kill " + absentSite);
         }
-        List<String> sites = Stream.of("s1", "s2", "s3", "s4", "s5")
-                .filter(site -> !site.equals(absentSite))
-                .toList();
+        List<String> sites =
+                SITES.stream().filter(site -> !site.equals(absentSite)).toList();
         runReleasedCommand("backup --output backup");
         runReleasedCommand("dev fault --directory cluster stop " + String.join(" ", sites));
         cluster.stopProcesses();
         cluster.startNodes(sites);
+    }
+
+    private void upgradeSite(String site) throws Exception {
+        runReleasedCommand("dev fault --directory cluster stop " + site);
+        cluster.getFaults().restartNodes(List.of(site));
+        awaitCaughtUp(site, Release.CURRENT.version());
+    }
+
+    private void startReleasedSite(String site) throws Exception {
+        runReleasedCommand("dev fault --directory cluster restart " + site);
+        awaitCaughtUp(site, releaseDirectory.getFileName() + "+");
+    }
+
+    private void awaitCaughtUp(String site, String versionPrefix) throws Exception {
+        ApiClient api = createClient(site);
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> api.sendOnce(ApiRequest.createGet(OPERATOR, "/readyz?caught_up=true"))
+                                .status()
+                        == 200);
+        assertThat(api.fetchJson("/v1/status").get("version").asText()).startsWith(versionPrefix);
+    }
+
+    private void finalizeUpgrade() throws Exception {
+        runCurrentCommand("finalize-upgrade");
+        awaitLevel(FeatureLevel.LATEST);
+    }
+
+    private void runCurrentCommand(String clusterSubcommand) throws Exception {
+        cluster.runCommand(List.of("cluster", clusterSubcommand, "--cluster=" + cluster.getDirectory()));
+    }
+
+    private void awaitLevel(int level) throws IOException {
+        ApiClient api = createClient(SITES.getLast());
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> api.fetchJson("/v1/status").path("feature_level").asInt() == level);
+    }
+
+    private ApiClient createClient(String site) throws IOException {
+        return new ApiClient(
+                cluster.getNodes().get(SITES.indexOf(site)).url(),
+                Map.of(OPERATOR, cluster.readClusterFile().getOperatorToken()));
     }
 
     private void checkReleasedCommands(String holdId) throws Exception {
@@ -140,7 +234,7 @@ class ReleasedBinariesTest {
                 .isEqualTo(10_000 - 400 + 100 - 52 + 30 - 10);
     }
 
-    private Process startClientProgram(LocalCluster cluster, Path logFile) throws IOException {
+    private Process startClientProgram(Path logFile) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -158,20 +252,23 @@ class ReleasedBinariesTest {
         return new ObjectMapper().readTree(runReleasedCommand(arguments + " --json"));
     }
 
-    /** Returns the standard output of a command that must succeed. */
-    private String runReleasedCommand(String arguments) throws Exception {
-        Path errorLog = directory.resolve("command.log");
+    private Process startReleasedCommand(String arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(releaseDirectory + "/bin/sagaledger")
                 .directory(directory.toFile())
-                .redirectError(errorLog.toFile());
+                .redirectError(directory.resolve(ERROR_LOG).toFile());
         builder.command().addAll(List.of(arguments.split(" ")));
         builder.environment()
                 .put("SAGALEDGER_CLUSTER", directory.resolve("cluster").toString());
-        Process process = builder.start();
+        return builder.start();
+    }
+
+    /** Returns the standard output of a command that must succeed. */
+    private String runReleasedCommand(String arguments) throws Exception {
+        Process process = startReleasedCommand(arguments);
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         int exitCode = process.waitFor();
         assertThat(exitCode)
-                .as("%s: %s%s", arguments, output, Files.readString(errorLog))
+                .as("%s: %s%s", arguments, output, Files.readString(directory.resolve(ERROR_LOG)))
                 .isZero();
         return output;
     }
