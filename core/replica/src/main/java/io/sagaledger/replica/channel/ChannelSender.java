@@ -57,6 +57,11 @@ public final class ChannelSender {
         Arrays.setAll(resendGuards, _ -> new ResendGuard());
     }
 
+    /** Restarts the stall counts, because a follower probes only its own site, and learns nothing if the destination's replica there is down. */
+    public void onOwnershipStarted() {
+        Arrays.setAll(stallTimers, _ -> new StallTimer());
+    }
+
     public void onStateReplaced() {
         unconfirmedDestinations.set(0, stallTimers.length);
     }

@@ -122,6 +122,7 @@ public final class Ownership {
             removeOwner();
         } else if (owner == null) {
             owner = new Owner(context, ports, epoch);
+            ports.sender().onOwnershipStarted();
             ports.receiver().resetProposals();
             endpoints.resumeCalls(owner, ports.getMachine().listEndpointCalls());
             LOGGER.info(
