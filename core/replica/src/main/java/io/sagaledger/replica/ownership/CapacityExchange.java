@@ -107,11 +107,12 @@ public final class CapacityExchange {
         reportsBySite.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
         reportsBySite.put(context.getSite(), new Report(local, nowNanos));
         int ignoredSite = findIgnoredDiskSite();
-        if (ignoredSite != NodeIds.NONE) {
+        boolean complete = ignoredSite != NodeIds.NONE && reportsBySite.size() == NodeIds.SITE_COUNT;
+        if (complete) {
             absenceStartNanos = nowNanos;
         }
         ShardCapacity least = combineReports(ignoredSite);
-        boolean informed = ignoredSite != NodeIds.NONE || nowNanos - absenceStartNanos > ABSENCE_TIMEOUT_NANOS;
+        boolean informed = complete || nowNanos - absenceStartNanos > ABSENCE_TIMEOUT_NANOS;
         if (informed
                 && (published == null || !least.isCloseTo(published.capacity(), tableBytes))
                 && owner.test(context.getProtocol().createCapacityWrite(replica.getShard(), least))) {
@@ -126,9 +127,8 @@ public final class CapacityExchange {
                         Comparator.comparingLong(
                                 report -> report.getValue().capacity().diskBytes()))
                 .getKey();
-        boolean othersServe = reportsBySite.size() == NodeIds.SITE_COUNT
-                && Integer.bitCount(replica.getGroupStatus().servingSiteMask() | (1 << fullestSite))
-                        == NodeIds.SITE_COUNT;
+        boolean othersServe =
+                Integer.bitCount(replica.getGroupStatus().servingSiteMask() | (1 << fullestSite)) == NodeIds.SITE_COUNT;
         return othersServe ? fullestSite : NodeIds.NONE;
     }
 
