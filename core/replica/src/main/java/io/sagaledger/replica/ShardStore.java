@@ -50,7 +50,7 @@ public interface ShardStore extends HistoryWriter {
      * Runs {@code task} in the background on at least the records appended so far. A task that needs the archive is interrupted by an exception and run again on another thread.
      *
      * @param participantId identifies the queue in which the task waits for the archive
-     * @param onFailure runs if it meets damaged local data
+     * @param onFailure runs if it meets damaged local data, or times out because local reads are stalled
      * @param onArchiveFailure runs if it cannot read the archive, or too many reads wait for that
      */
     <T> void readHistory(

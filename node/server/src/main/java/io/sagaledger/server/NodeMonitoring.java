@@ -24,6 +24,8 @@ import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.transport.Lane;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** Schedules the node's health checks, audits and usage reports, and registers its metrics. */
@@ -62,7 +64,13 @@ final class NodeMonitoring {
                 () -> storage.getMetrics().walSyncCount(),
                 context.resources.diskSpace::syncProbeFile);
         context.watchdog.addCondition("disk", Health.DISK_FULL, context.resources.diskSpace::isFull);
-        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
+        Path identityFile = context.config.dataDirectory().resolve(NodeStorage.getIdentityPath());
+        // Open files still sync after their directory is deleted, but a restart would not find what they acknowledge.
+        context.watchdog.addCondition("data-directory", Health.DISK_STALLED, () -> Files.notExists(identityFile));
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
+            health.pollHealth();
+            storage.setReadsStalled(context.watchdog.hasFault("storage-read"));
+        });
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         startIncidentTimeline();
         threads.scheduleTask(Duration.ofNanos(context.config.tuning().auditIntervalNanos()), audit::startAudit);

@@ -159,6 +159,22 @@ class NodeTest {
         cluster.waitUntilReady(3);
     }
 
+    /** Only the identity file is removed, because the loss of the others would also fail the next checkpoint, which stops the node. */
+    @Test
+    void isNotReadyWithoutItsDataDirectoryAlthoughItsOpenFilesSync() throws Exception {
+        Path identityFile = cluster.getConfig(3).dataDirectory().resolve("identity");
+        cluster.waitUntilReady(3);
+
+        Path movedFile = Files.move(identityFile, identityFile.resolveSibling("moved-identity"));
+        cluster.waitUntil(
+                () -> cluster.sendRequest(3, "GET", "/metrics", "").body().contains("state=\"disk_stalled\"} 1"));
+        int status = cluster.sendRequest(3, "GET", "/readyz", "").statusCode();
+        Files.move(movedFile, identityFile);
+
+        assertThat(status).isEqualTo(503);
+        cluster.waitUntilReady(3);
+    }
+
     @Test
     void refusesSecondNodeOnOneDataDirectory() {
         assertThatThrownBy(() -> Node.start(cluster.getConfig(0), _ -> {}))

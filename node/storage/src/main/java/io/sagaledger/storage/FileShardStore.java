@@ -64,6 +64,7 @@ final class FileShardStore implements ShardStore, Closeable {
     private final ShardExporter exporter;
     private final Scrubber scrubber;
     private final Archiver archiver;
+    private final LocalReads localReads;
     private final ArchiveReads archiveReads;
     private long firstKeyOffset;
 
@@ -94,6 +95,7 @@ final class FileShardStore implements ShardStore, Closeable {
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
+        localReads = new LocalReads(context);
         archiveReads = new ArchiveReads(context, archive);
         archiver = new Archiver(
                 context, archive, archiveReads, history, this::releaseArchivedPages, members, repair::reportDamage);
@@ -149,7 +151,7 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     /** Runs the periodic work of the store. Call it once per second, from any thread. */
-    void runTimers(long nowNanos) {
+    void runTimers(long nowNanos, boolean readsStalled) {
         checkpoints.expirePins(nowNanos);
         repair.retryFailedRepair();
         scrubber.queueStep();
@@ -157,6 +159,7 @@ final class FileShardStore implements ShardStore, Closeable {
             expiry.advanceSecond();
             index.advanceSecond();
             archiver.advanceSecond();
+            localReads.advanceSecond(readsStalled);
             archiveReads.advanceSecond();
         });
     }
@@ -234,7 +237,7 @@ final class FileShardStore implements ShardStore, Closeable {
             Runnable onFailure,
             Consumer<Refusal> onArchiveFailure) {
         ViewReader localReader = createReader(false);
-        context.submitRead(() -> {
+        Supplier<Runnable> read = () -> {
             try {
                 return runRead(task, localReader, onResult, onFailure);
             } catch (ArchiveView.BlockingRequiredException _) {
@@ -246,7 +249,8 @@ final class FileShardStore implements ShardStore, Closeable {
                         },
                         onArchiveFailure);
             }
-        });
+        };
+        localReads.submitRead(read, onFailure);
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class NodeStorage implements Closeable {
     private final Map<Integer, FileShardStore> stores = new ConcurrentSkipListMap<>();
     private final AtomicLong lastCheckpointId;
     private volatile long storeTimerNanos;
+    private volatile boolean readsStalled;
 
     private NodeStorage(StorageConfig config, StoragePorts ports, Closeable lock) throws IOException {
         this.config = config;
@@ -296,6 +297,16 @@ public final class NodeStorage implements Closeable {
         snapshotCopies.setDownloadsPaused(paused);
     }
 
+    /** Sets whether a thread of the read executor is blocked. History reads then time out, so that other replicas answer them. */
+    public void setReadsStalled(boolean stalled) {
+        readsStalled = stalled;
+    }
+
+    /** Returns the path of a file that exists for as long as an opened data directory does, relative to that directory. */
+    public static String getIdentityPath() {
+        return IdentityFile.FILE_NAME;
+    }
+
     /** Runs the pacing and retries of snapshot copies without blocking. Call it every 10 to 100 ms. */
     public void onTick() {
         if (!scope.isActive()) {
@@ -306,7 +317,7 @@ public final class NodeStorage implements Closeable {
         if (nowNanos - storeTimerNanos >= STORE_TIMER_INTERVAL_NANOS) {
             storeTimerNanos = nowNanos;
             wal.updateDiskWitness();
-            stores.values().forEach(store -> store.runTimers(nowNanos));
+            stores.values().forEach(store -> store.runTimers(nowNanos, readsStalled));
         }
     }
 

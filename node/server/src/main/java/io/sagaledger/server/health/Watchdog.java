@@ -114,6 +114,11 @@ public final class Watchdog {
         return cycleCount::increment;
     }
 
+    /** Returns whether {@code component} had a fault at the latest poll. */
+    public boolean hasFault(String component) {
+        return failedChecks.stream().anyMatch(check -> check.component().equals(component));
+    }
+
     /** Returns the worst fault, or {@code HEALTHY}. */
     Health pollComponents() {
         for (Check check : checks) {

@@ -329,6 +329,8 @@ public final class NodeProcess {
     }
 
     private void tickStorage() {
+        storage.setReadsStalled(
+                readThreads.wasSuspendedSince(context.scheduler().getNowNanos()));
         storage.onTick();
         tasks.scheduleTask(STORAGE_TICK_NANOS, this::tickStorage);
     }
