@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -366,6 +367,41 @@ class TieredHistoryTest {
         archiveEntries();
 
         shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void uploadsAgainASegmentWhoseIndexIsDamagedBeforeItsRelease() throws IOException {
+        for (TestNode node : shard.cluster.nodes) {
+            node.sizes = StorageSizes.DEFAULT;
+            node.restartProcess();
+        }
+        shard.setUrl(ArchivingShard.URL);
+        shard.runSeconds(1, 10_000);
+        shard.runSeconds(2, 0);
+        String key = shard.listKeys(".index-0").getFirst();
+        byte[] content = shard.store.readObject(key);
+        content[content.length / 2]++;
+        shard.store.putObject(key, content);
+
+        shard.runSeconds(20, 0);
+
+        assertLocalHistoryIsDropped();
+        assertThat(IntStream.range(0, 500).mapToObj(shard::countRecords)).containsOnly(1);
+    }
+
+    @Test
+    void usesTheIndexesOfTheChildrenIfThatOfAParentIsLost() throws IOException {
+        archiveEntries();
+        for (String key : shard.listKeys(".children")) {
+            shard.store.deleteObject(key.replace(".children", ".index-0"));
+        }
+
+        assertThat(shard.countRecords(1)).isEqualTo(1);
+
+        shard.historySeconds = 35;
+        shard.runSeconds(3, 0);
+        assertThat(shard.countRecords(1)).isEqualTo(0);
+        assertThat(shard.countRecords(1_000)).isEqualTo(1);
     }
 
     @Test

@@ -135,7 +135,7 @@ public final class ArchiveView implements ArchivedIndexes {
                 .filter(root -> Pages.getStartOffset(root.firstPage()) < range.end()
                         && root.endPage() >= Pages.getPage(range.start()))
                 .map(root -> CompletableFuture.supplyAsync(
-                        () -> objects.openIndex(root).findOffsets(keyHash),
+                        () -> findOffsets(root, root, keyHash),
                         objects.archive().getPorts().requestExecutor()))
                 .toList();
         try {
@@ -147,6 +147,28 @@ public final class ArchiveView implements ArchivedIndexes {
         } finally {
             lookups.forEach(lookup -> lookup.cancel(false));
         }
+    }
+
+    /** The children's indexes replace a lost one of a parent, which is too large to verify before each of its segments leaves the nodes. */
+    private List<Long> findOffsets(ArchivedRange root, ArchivedRange range, long keyHash) {
+        try {
+            return objects.openIndex(range).findOffsets(keyHash);
+        } catch (ArchiveException error) {
+            if (!error.isObjectLost() || range.tier() == 0) {
+                throw error;
+            }
+            return objects.getChildren(range).reversed().stream()
+                    .filter(child -> isInUse(root, child))
+                    .flatMap(child -> findOffsets(root, child, keyHash).stream())
+                    .toList();
+        }
+    }
+
+    /** Returns false if {@code range} has expired, or was discarded to be uploaded again. */
+    private boolean isInUse(ArchivedRange root, ArchivedRange range) {
+        long page = Math.max(range.firstPage(), catalog.bounds().firstPage());
+        return page < Math.min(range.endPage(), catalog.bounds().endPage())
+                && ShardObjects.selectRange(catalog.roots(), page).equals(root);
     }
 
     public boolean isReadBudgetExhausted() {

@@ -155,7 +155,7 @@ final class CatalogUpdate {
         catalog = catalog.discardUnreleasedSegments();
     }
 
-    /** Months can pass between an upload and its release, so the pages are verified again. */
+    /** Months can pass between an upload and its release, so the pages and their index are verified again. */
     private void releaseSegments(String url) throws IOException {
         long limitPage =
                 Math.min(catalog.bounds().endPage(), catalog.bounds().releasedPage() + MAX_RELEASED_PAGES_PER_UPDATE);
@@ -171,6 +171,7 @@ final class CatalogUpdate {
                 }
                 objects.verifyPages(
                         objects.checkSegment(catalog, catalog.bounds().releasedPage()));
+                objects.verifyIndex(segment);
                 catalog = catalog.withBounds(catalog.bounds().withReleasedPage(segment.endPage()));
             }
         } catch (ArchiveException error) {

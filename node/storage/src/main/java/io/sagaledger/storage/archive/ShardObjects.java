@@ -138,6 +138,11 @@ record ShardObjects(
         }
     }
 
+    void verifyIndex(ArchivedRange range) {
+        BucketIndex index = openIndex(range);
+        index.verifyBuckets(0, index.getBucketCount());
+    }
+
     static int countPagesToRead(ArchivedRange segment, long page) {
         return (int) Math.min(PAGES_PER_READ, segment.endPage() - page);
     }
