@@ -10,6 +10,8 @@ An uploader that knew no cut counted from the start of its role.
 
 Such an uploader reports `+Inf`, except for the first 4 s, in which it normally lists the archive. If no cut follows the newest base yet, it reports the last one of the previous base.
 
+A first version reported `+Inf` in an outage without a restart too, because the role moves to a follower that has not noticed the outage yet, and returns. A node now keeps the last cut of its earlier role.
+
 The cost is that the metric is `+Inf` before an archive's first cut, and too high after a takeover during an outage. A node cannot know the cuts that another one uploaded.
 
 ## Test

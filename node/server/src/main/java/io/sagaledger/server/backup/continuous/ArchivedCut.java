@@ -52,7 +52,7 @@ public final class ArchivedCut {
     /**
      * Finds the cut, or throws an error that says why there is none.
      *
-     * @param clusterId may be null if only one cluster has a backup that starts before {@code time}
+     * @param clusterId may be null if only one cluster has a backup
      * @param time null for the newest cut
      */
     public static ArchivedCut findCut(ObjectStore store, @Nullable String clusterId, @Nullable Instant time)
@@ -93,20 +93,19 @@ public final class ArchivedCut {
         }
     }
 
-    /** Never guesses between two clusters, because the newer one may be a rehearsal. It reads no object, because their keys can differ. */
+    /** Never guesses between two clusters: the newer one may be a rehearsal, or have had writes before its oldest remaining base. It reads no object, because their keys can differ. */
     private static Map.Entry<String, String> selectCluster(Map<String, String> baseKeysByCluster, long endMillis)
             throws IOException {
-        List<Map.Entry<String, String>> candidates = baseKeysByCluster.entrySet().stream()
-                .filter(cluster -> parseBaseMillis(cluster.getValue()) <= endMillis)
-                .toList();
-        if (candidates.size() == 1) {
-            return candidates.getFirst();
+        Map.Entry<String, String> cluster =
+                baseKeysByCluster.entrySet().iterator().next();
+        if (baseKeysByCluster.size() == 1 && parseBaseMillis(cluster.getValue()) <= endMillis) {
+            return cluster;
         }
         String descriptions = baseKeysByCluster.entrySet().stream()
                 .map(ArchivedCut::describeCluster)
                 .collect(Collectors.joining("; "));
         throw new IOException(
-                candidates.isEmpty()
+                baseKeysByCluster.size() == 1
                         ? "the archive has no backup before %s: %s"
                                 .formatted(Instant.ofEpochMilli(endMillis), descriptions)
                         : "the archive has backups of several clusters, so select one with --source-cluster: "

@@ -86,6 +86,8 @@ public final class ContinuousBackup implements AutoCloseable {
     private @Nullable Target target;
     /** The log time since which this node is the uploader of each shard. */
     private final Map<Integer, Long> roleStartMillisByShard = new ConcurrentHashMap<>();
+    /** The last recovery points of ended roles. At the start of an outage, a role moves to nodes that have not noticed it yet, and returns. */
+    private final Map<Integer, Long> formerCutMillisByShard = new ConcurrentHashMap<>();
     /** The log time at which this node last stopped using each URL. */
     private final Map<String, Long> endMillisByUrl = new HashMap<>();
 
@@ -142,10 +144,14 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private void startJobs(Target currentTarget, Set<Integer> shards) {
         // A job that waits for a hung archive stays, so that changes of role cannot queue further jobs.
-        jobsByShard
-                .entrySet()
-                .removeIf(entry ->
-                        !shards.contains(entry.getKey()) && entry.getValue().isIdle());
+        jobsByShard.forEach((shard, jobs) -> {
+            if (!shards.contains(shard) && jobs.isIdle()) {
+                if (jobs.uploader().hasListedArchive()) {
+                    formerCutMillisByShard.put(shard, jobs.uploader().getRecoveryPointMillis());
+                }
+                jobsByShard.remove(shard);
+            }
+        });
         for (int shard : shards) {
             ShardJobs jobs = jobsByShard.computeIfAbsent(shard, _ -> createShardJobs(currentTarget, shard));
             jobs.logJob().startIfIdle();
@@ -182,6 +188,7 @@ public final class ContinuousBackup implements AutoCloseable {
         close();
         roleStartMillisByShard.clear();
         jobsByShard.clear();
+        formerCutMillisByShard.clear();
         enabled = newUrl != null && stores.isWritable(newUrl);
         if (newUrl != null && enabled) {
             try {
@@ -275,7 +282,10 @@ public final class ContinuousBackup implements AutoCloseable {
                 .mapToDouble(role -> {
                     ShardJobs jobs = jobsByShard.get(role.getKey());
                     return ShardUploader.computeAgeSeconds(
-                            jobs == null ? null : jobs.uploader(), role.getValue(), nowMillis);
+                            jobs == null ? null : jobs.uploader(),
+                            formerCutMillisByShard.getOrDefault(role.getKey(), 0L),
+                            role.getValue(),
+                            nowMillis);
                 })
                 .reduce(0, Math::max);
     }

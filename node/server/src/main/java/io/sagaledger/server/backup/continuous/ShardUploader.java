@@ -120,15 +120,24 @@ final class ShardUploader {
      * Only while a new uploader may still be listing the archive does it count from {@code roleStartMillis}.
      *
      * @param uploader null if the node has none for a shard that it must upload
+     * @param formerCutMillis the recovery point of the node's previous uploader of the shard, or 0. It applies until the archive is listed.
      */
-    static double computeAgeSeconds(@Nullable ShardUploader uploader, long roleStartMillis, long nowMillis) {
+    static double computeAgeSeconds(
+            @Nullable ShardUploader uploader, long formerCutMillis, long roleStartMillis, long nowMillis) {
         long cutMillis = uploader == null ? 0 : uploader.recoveryPointMillis;
         if (cutMillis > 0) {
             return (nowMillis - cutMillis) / 1000.0;
         }
-        boolean listing = nowMillis - roleStartMillis < MAX_TAKEOVER_DURATION.toMillis()
-                && (uploader == null || uploader.chainEnd == null);
-        return listing ? (nowMillis - roleStartMillis) / 1000.0 : Double.POSITIVE_INFINITY;
+        if (uploader != null && uploader.hasListedArchive()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        long startMillis =
+                nowMillis - roleStartMillis < MAX_TAKEOVER_DURATION.toMillis() ? roleStartMillis : formerCutMillis;
+        return startMillis > 0 ? (nowMillis - startMillis) / 1000.0 : Double.POSITIVE_INFINITY;
+    }
+
+    boolean hasListedArchive() {
+        return chainEnd != null;
     }
 
     /** Returns whether the last {@link #uploadLog} was allowed to use the archive. */

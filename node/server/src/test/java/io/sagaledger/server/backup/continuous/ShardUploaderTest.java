@@ -268,11 +268,13 @@ class ShardUploaderTest {
         long nowMillis = startMillis + 5_000;
 
         runOutage(2);
-        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), startMillis, nowMillis))
+        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), 0, startMillis, nowMillis))
                 .isInfinite();
+        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), cutMillis, startMillis, nowMillis))
+                .isEqualTo(65);
 
         uploadShards();
-        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), startMillis, nowMillis))
+        assertThat(ShardUploader.computeAgeSeconds(uploaders.getFirst(), 0, startMillis, nowMillis))
                 .isEqualTo(64);
     }
 
@@ -439,7 +441,7 @@ class ShardUploaderTest {
     }
 
     @Test
-    void requiresClusterIdOnlyIfSeveralClustersPrecedeTheTime() throws IOException {
+    void requiresClusterIdIfSeveralClustersHaveABackup() throws IOException {
         Instant time = uploadCut(1);
         replaceUploaders("restored");
         uploadCut(2);
@@ -447,7 +449,8 @@ class ShardUploaderTest {
 
         assertThatThrownBy(() -> findCutNumber(null))
                 .hasMessageContainingAll("--source-cluster", "cluster source", "cluster restored");
-        assertThat(findCutNumber(time)).isEqualTo(1);
+        assertThatThrownBy(() -> findCutNumber(time)).hasMessageContaining("--source-cluster");
+        assertThat(ArchivedCut.findCut(store, "source", time).getCutNumber()).isEqualTo(1);
         assertThat(ArchivedCut.findCut(store, "restored", null).getCutNumber()).isEqualTo(3);
         assertThatThrownBy(() -> ArchivedCut.findCut(store, "other", null))
                 .hasMessageContaining("for cluster other, only for [restored, source]");
