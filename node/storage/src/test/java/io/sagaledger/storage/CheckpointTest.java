@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
@@ -93,6 +94,37 @@ class CheckpointTest {
                 assertThat(node.disk.findFiles(TestNode.SHARD_PATH)).isEmpty();
             }
         }
+    }
+
+    @Test
+    void keepsCheckpointAndWalWhicheverReadOfTheStartFails() throws IOException {
+        TestNode node = new TestCluster(1, 1).nodes.getFirst();
+        TestReplica replica = new TestReplica(node);
+        replica.applyEntries(70);
+        replica.writeCheckpoint();
+        node.storage.getWal().appendRecord(new byte[3], new byte[100]);
+        node.storage.getWal().requestSync();
+        node.cluster.drainEvents();
+        LogPosition position = node.storage.getCheckpointPosition(TestNode.SHARD);
+        MemoryDisk original = node.disk.createCopy();
+
+        int skippedCount = 0;
+        for (boolean failed = true; failed; skippedCount++) {
+            node.disk = original.createCopy();
+            node.disk.failOneRead(skippedCount);
+            // The start may fail or succeed.
+            var _ = catchThrowable(node::restartProcess);
+            failed = node.disk.hasFailedRead();
+            node.disk = node.disk.createCopy();
+
+            node.restartProcess();
+
+            assertThat(node.storage.getCheckpointPosition(TestNode.SHARD))
+                    .as("read %d", skippedCount)
+                    .isEqualTo(position);
+            assertThat(node.replayedRecords).as("read %d", skippedCount).hasSize(1);
+        }
+        assertThat(skippedCount).isGreaterThan(3);
     }
 
     @Test

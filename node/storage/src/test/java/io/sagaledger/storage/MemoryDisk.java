@@ -29,10 +29,20 @@ final class MemoryDisk implements StorageFileSystem {
     private boolean failNextSync;
     private long syncCount;
     private long readCount;
+    private long failingReadNumber = -1;
 
     /** Makes every change after the next {@code operationCount} fail, as if the process had ended. */
     void failAfter(long operationCount) {
         operationsUntilFailure = operationCount;
+    }
+
+    /** Fails only the read that follows the next {@code skippedCount}. */
+    void failOneRead(long skippedCount) {
+        failingReadNumber = readCount + skippedCount + 1;
+    }
+
+    boolean hasFailedRead() {
+        return readCount >= failingReadNumber;
     }
 
     boolean hasFailed() {
@@ -192,8 +202,10 @@ final class MemoryDisk implements StorageFileSystem {
         }
 
         @Override
-        public int read(long position, byte[] target, int offset, int length) {
-            readCount++;
+        public int read(long position, byte[] target, int offset, int length) throws IOException {
+            if (++readCount == failingReadNumber) {
+                throw new IOException("injected read error");
+            }
             int count = Math.clamp(content.length - position, 0, length);
             System.arraycopy(content, Math.clamp(position, 0, content.length), target, offset, count);
             return count;

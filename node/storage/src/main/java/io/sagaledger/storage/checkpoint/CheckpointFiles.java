@@ -56,6 +56,14 @@ public final class CheckpointFiles {
             checkpoint.verifyChunks();
             return checkpoint;
         } catch (MalformedDataException damage) {
+            // The error can be temporary and common to all sites, whose copies would then all be deleted.
+            if (damage.getCause() instanceof IOException error) {
+                directory.closeFile(file);
+                throw new IOException(
+                        "the checkpoint of shard=%d is kept, and the start fails: %s"
+                                .formatted(context.shard(), damage.getMessage()),
+                        error);
+            }
             context.reportWarning("discarding the damaged checkpoint: " + damage.getMessage());
             directory.deleteFile(FILE_NAME);
             directory.closeFile(file);

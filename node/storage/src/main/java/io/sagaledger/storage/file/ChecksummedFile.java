@@ -14,7 +14,7 @@ public record ChecksummedFile(StorageFileSystem fileSystem, String name) {
         }
         try (StorageFile file = fileSystem.openFile(name)) {
             byte[] content = new byte[(int) Math.min(file.getSize(), maxBytes)];
-            boolean valid = file.tryReadFully(0, content, 0, content.length)
+            boolean valid = file.read(0, content, 0, content.length) == content.length
                     && Checksums.hasValidTrailer(0, content, 0, content.length);
             return valid ? new ByteReader(content) : null;
         }

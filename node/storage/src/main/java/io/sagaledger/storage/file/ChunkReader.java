@@ -56,8 +56,8 @@ public final class ChunkReader {
 
     public ByteReader readChunk() {
         byte[] lengthField = new byte[Integer.BYTES];
-        int length =
-                file.tryReadFully(position, lengthField, 0, Integer.BYTES) ? LittleEndian.getInt(lengthField, 0) : -1;
+        readFully(file, position, lengthField);
+        int length = LittleEndian.getInt(lengthField, 0);
         if (length < 0 || length > MAX_CHUNK_BYTES || ChunkWriter.getStoredBytes(length) > endPosition - position) {
             throw new MalformedDataException("invalid chunk length=%d at position=%d".formatted(length, position));
         }
@@ -66,11 +66,21 @@ public final class ChunkReader {
         return content;
     }
 
+    private static void readFully(StorageFile file, long position, byte[] target) {
+        try {
+            if (position < 0 || file.read(position, target, 0, target.length) != target.length) {
+                throw new MalformedDataException(
+                        "cannot read length=%d at position=%d".formatted(target.length, position));
+            }
+        } catch (IOException error) {
+            throw new MalformedDataException(
+                    "cannot read length=%d at position=%d".formatted(target.length, position), error);
+        }
+    }
+
     /** Fills {@code target} with units of {@code unitBytes} that each end with a checksum. */
     private static void readVerified(StorageFile file, long salt, long position, byte[] target, int unitBytes) {
-        if (position < 0 || !file.tryReadFully(position, target, 0, target.length)) {
-            throw new MalformedDataException("cannot read length=%d at position=%d".formatted(target.length, position));
-        }
+        readFully(file, position, target);
         for (int start = 0; start < target.length; start += unitBytes) {
             if (!Checksums.hasValidTrailer(salt + position + start, target, start, unitBytes)) {
                 throw new MalformedDataException("checksum mismatch at position=" + (position + start));

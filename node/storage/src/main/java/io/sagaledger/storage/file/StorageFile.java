@@ -10,7 +10,7 @@ public interface StorageFile extends Closeable {
     /** Returns the number of bytes read, which is less than {@code length} only at the end of the file. */
     int read(long position, byte[] target, int offset, int length) throws IOException;
 
-    /** Returns whether all {@code length} bytes were read. A read error counts as damage, like a checksum mismatch. */
+    /** Returns whether all {@code length} bytes were read. A read error counts as damage, so the caller must not delete data because of it. */
     default boolean tryReadFully(long position, byte[] target, int offset, int length) {
         try {
             return read(position, target, offset, length) == length;

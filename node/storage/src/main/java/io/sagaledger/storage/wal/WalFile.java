@@ -4,7 +4,6 @@ import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * A file that holds one segment at a time. Its name contains a random boot nonce and salts its checksums, so a client cannot
@@ -21,14 +20,12 @@ record WalFile(String name, StorageFile file, long salt) {
         return new WalFile(name, directory.createFile(name), directory.getSalt() + Checksums.deriveSalt(name));
     }
 
-    /** Returns the whole file, with zeros in place of unreadable ranges. */
+    /** Returns the whole file. A read error can be temporary, so it is thrown instead of counting as damage. */
     byte[] readContent() throws IOException {
         byte[] content = new byte[Math.toIntExact(file.getSize())];
         for (int offset = 0; offset < content.length; offset += READ_BYTES) {
             int length = Math.min(READ_BYTES, content.length - offset);
-            if (!file.tryReadFully(offset, content, offset, length)) {
-                Arrays.fill(content, offset, offset + length, (byte) 0);
-            }
+            file.read(offset, content, offset, length);
         }
         return content;
     }

@@ -5,7 +5,6 @@ import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.NonWritableChannelException;
-import org.apache.commons.io.function.Uncheck;
 
 /** The checkpoint of a base as a read-only file. Each read is a request for a range of its parts. */
 record BaseCheckpointFile(BackupObjects objects, BaseName base, long sizeBytes) implements StorageFile {
@@ -31,12 +30,6 @@ record BaseCheckpointFile(BackupObjects objects, BaseName base, long sizeBytes) 
             }
         }
         return totalCount;
-    }
-
-    /** Throws {@link java.io.UncheckedIOException}, because a failed request is no damage. */
-    @Override
-    public boolean tryReadFully(long position, byte[] target, int offset, int length) {
-        return Uncheck.get(() -> read(position, target, offset, length)) == length;
     }
 
     @Override

@@ -11,7 +11,6 @@ import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -130,9 +129,10 @@ final class BaseObjects {
                     manifest.countFileBytes() - checkpointBytes,
                     objects.clusterId(),
                     objects.shard());
-        } catch (UncheckedIOException error) {
-            throw error.getCause();
         } catch (MalformedDataException damage) {
+            if (damage.getCause() instanceof IOException error) {
+                throw error;
+            }
             throw new IOException(
                     "the checkpoint of archive object %s is damaged: %s"
                             .formatted(objects.store().formatUrl(objects.getBaseKey(base)), damage.getMessage()),
