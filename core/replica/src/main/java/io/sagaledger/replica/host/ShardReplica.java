@@ -43,7 +43,6 @@ import io.sagaledger.replica.ownership.Ownership;
 import io.sagaledger.replica.ownership.UploadDelegation;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.reconciliation.ReconciliationDriver;
-import io.sagaledger.replica.result.LogTimeQueue;
 import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;

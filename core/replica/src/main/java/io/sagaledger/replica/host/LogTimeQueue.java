@@ -1,4 +1,4 @@
-package io.sagaledger.replica.result;
+package io.sagaledger.replica.host;
 
 import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.log.ShardState;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * Holds reads until the applied log has reached the time that their results describe. Log time never decreases, so no later entry
  * precedes that time. An idle shard has no entry to wait for, so the queue asks the owner for one.
  */
-public final class LogTimeQueue {
+final class LogTimeQueue {
     private static final long TIMEOUT_NANOS = 5_000_000_000L;
     private static final long ENTRY_REQUEST_INTERVAL_NANOS = 100_000_000;
 
@@ -32,7 +32,7 @@ public final class LogTimeQueue {
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::logTimeMillis));
     private long nextEntryRequestNanos = Long.MIN_VALUE;
 
-    public LogTimeQueue(
+    LogTimeQueue(
             HostContext context,
             ReplicaView replica,
             Supplier<ShardState> state,
@@ -44,7 +44,7 @@ public final class LogTimeQueue {
     }
 
     /** Runs {@code read} once the log has reached the time that {@code request} needs, or fails {@code callback}. */
-    public void add(MachineRequest request, Runnable read, Consumer<Reply> callback) {
+    void add(MachineRequest request, Runnable read, Consumer<Reply> callback) {
         long logTimeMillis = request.getMinLogTimeMillis(context.getClusterTimeMillis());
         if (hasReached(logTimeMillis)) {
             read.run();
@@ -55,24 +55,24 @@ public final class LogTimeQueue {
     }
 
     /** Advances the log for the repetitions of {@code request}, which does not wait. */
-    public void advanceLogFor(MachineRequest request) {
+    void advanceLogFor(MachineRequest request) {
         requestEntry(request.getMinLogTimeMillis(context.getClusterTimeMillis()));
     }
 
-    public void onEntryApplied() {
+    void onEntryApplied() {
         while (!waiters.isEmpty() && hasReached(waiters.element().logTimeMillis())) {
             waiters.remove().read().run();
         }
     }
 
-    public void onTick() {
+    void onTick() {
         if (!waiters.isEmpty()) {
             requestEntry(waiters.element().logTimeMillis());
         }
     }
 
     /** Fails the reads whose deadline is not after {@code timeNanos}. */
-    public void expireReads(long timeNanos) {
+    void expireReads(long timeNanos) {
         List<Waiter> expired = waiters.stream()
                 .filter(waiter -> waiter.deadlineNanos() <= timeNanos)
                 .toList();
