@@ -1,6 +1,7 @@
 package io.sagaledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.gateway.operation.Operation;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Checks the roles against the whole table of operations. Each token's secret is the name of its role. */
 class OperatorRoleTest extends GatewayTestBase {
@@ -97,6 +100,17 @@ class OperatorRoleTest extends GatewayTestBase {
 
             assertThat(response.readLine()).contains("401");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K11", withExceptions = MultipleFailuresError.class)
+    void refusesARevokedTokenAtANodeThatHasNotAppliedTheRevocation() throws Exception {
+        backend.localSettings = backend.confirmedSettings;
+        backend.confirmedSettings = FakeBackend.createSettings(3, Map.of());
+
+        int status = sendUnchecked(buildRequest("metrics", "GET /metrics", "")).statusCode();
+
+        assertAll(() -> assertThat(status).isEqualTo(401));
     }
 
     private static boolean isWrite(Operation operation) {

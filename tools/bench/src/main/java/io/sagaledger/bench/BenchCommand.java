@@ -3,6 +3,7 @@ package io.sagaledger.bench;
 import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.cluster.TargetCluster;
+import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.Report;
 import io.sagaledger.bench.report.ReportMerger;
 import io.sagaledger.bench.report.ReportWriter;
@@ -81,9 +82,25 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Report runScenario(Scenario scenario, PrintWriter progress) throws IOException, InterruptedException {
-        try (HistoryFile history = options.historyFile == null ? null : new HistoryFile(options.historyFile);
+        Path violationFile = Path.of(options.outputFile + ".violations.log");
+        var violationWriter = new PrintWriter(Files.newBufferedWriter(violationFile), true);
+        var violationLog = new ViolationLog(violationWriter::println);
+        try (violationWriter;
+                HistoryFile history = options.historyFile == null ? null : new HistoryFile(options.historyFile);
                 TargetCluster cluster = openCluster(scenario, progress)) {
-            return new Benchmark(options, scenario, cluster, sagaLimit, progress).runBenchmark(history);
+            return new Benchmark(options, scenario, cluster, sagaLimit, violationLog, progress).runBenchmark(history);
+        } finally {
+            violationLog
+                    .getCountsByKind()
+                    .forEach((kind, count) -> progress.printf("%d violations of the kind: %s%n", count, kind));
+            if (violationLog.getViolationCount() == 0) {
+                Files.delete(violationFile);
+            } else {
+                progress.println((violationWriter.checkError()
+                                ? "warning: cannot write every violation to "
+                                : "Every violation is in ")
+                        + violationFile);
+            }
         }
     }
 

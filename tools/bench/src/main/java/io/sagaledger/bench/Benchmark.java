@@ -48,13 +48,19 @@ final class Benchmark {
     private final TargetCluster cluster;
     private final PrintWriter progress;
     private final StageTimer stages;
-    private final ViolationLog violationLog = new ViolationLog();
+    private final ViolationLog violationLog;
     private final MajorityOutages outages = new MajorityOutages();
     private final DeadlineChecker deadlines;
     private final ExpectedBalances balances;
 
     Benchmark(
-            BenchOptions options, Scenario scenario, TargetCluster cluster, Duration sagaLimit, PrintWriter progress) {
+            BenchOptions options,
+            Scenario scenario,
+            TargetCluster cluster,
+            Duration sagaLimit,
+            ViolationLog violationLog,
+            PrintWriter progress) {
+        this.violationLog = violationLog;
         deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
         this.options = options;
         this.scenario = scenario;
