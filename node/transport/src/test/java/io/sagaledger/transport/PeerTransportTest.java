@@ -30,7 +30,9 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -223,6 +225,27 @@ class PeerTransportTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K12", withExceptions = MultipleFailuresError.class)
+    void endsTheSessionOfADialerWhoseAuthorityWasRetired() throws Exception {
+        CertificateAuthority retired = new CertificateAuthority("retired");
+        var acceptorTls = new AtomicReference<>(createTls(retired, "node2"));
+        InetSocketAddress address = createTransport(createReloadableConfig(ACCEPTOR, acceptorTls::get))
+                .startListening(
+                        new InetSocketAddress(LOOPBACK, 0),
+                        (source, lane, worker, payload) -> deliveries.add(new Delivery(source, lane, worker, payload)));
+        PeerTransport dialer = createTransport(createConfig(DIALER, createTls(retired, "node1")));
+        dialer.setPeerAddress(ACCEPTOR, address);
+        waitUntil(() -> dialer.isConnected(ACCEPTOR));
+
+        acceptorTls.set(createTls(new CertificateAuthority("current"), "node2"));
+        Thread.sleep(2_000);
+        dialer.sendFrame(ACCEPTOR, Lane.STORAGE, 0, PAYLOAD);
+
+        Delivery delivery = deliveries.poll(10, TimeUnit.SECONDS);
+        assertAll(() -> assertThat(delivery).isNull());
+    }
+
+    @Test
     void replacesSilentConnection() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, LOOPBACK)) {
             PeerTransport dialer = createTransport(createConfig(DIALER, null));
@@ -327,6 +350,10 @@ class PeerTransportTest {
     }
 
     private static TransportConfig createConfig(int node, PeerTls tls) {
+        return createReloadableConfig(node, tls == null ? null : () -> tls);
+    }
+
+    private static TransportConfig createReloadableConfig(int node, Supplier<PeerTls> tls) {
         return new TransportConfig(
                 "cluster",
                 "settings",
@@ -335,7 +362,7 @@ class PeerTransportTest {
                 _ -> true,
                 id -> "node" + id,
                 _ -> Optional.empty(),
-                tls == null ? null : () -> tls,
+                tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 WRITE_INTERVAL_NANOS);
     }
