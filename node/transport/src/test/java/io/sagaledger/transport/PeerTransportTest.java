@@ -235,11 +235,12 @@ class PeerTransportTest {
                         (source, lane, worker, payload) -> deliveries.add(new Delivery(source, lane, worker, payload)));
         PeerTransport dialer = createTransport(createConfig(DIALER, createTls(retired, "node1")));
         dialer.setPeerAddress(ACCEPTOR, address);
-        waitUntil(() -> dialer.isConnected(ACCEPTOR));
+        dialer.sendFrame(ACCEPTOR, Lane.SHARD, 0, PAYLOAD);
+        assertThat(deliveries.take().payload()).isEqualTo(PAYLOAD);
 
         acceptorTls.set(createTls(new CertificateAuthority("current"), "node2"));
         Thread.sleep(2_000);
-        dialer.sendFrame(ACCEPTOR, Lane.STORAGE, 0, PAYLOAD);
+        dialer.sendFrame(ACCEPTOR, Lane.SHARD, 0, PAYLOAD);
 
         Delivery delivery = deliveries.poll(10, TimeUnit.SECONDS);
         assertAll(() -> assertThat(delivery).isNull());
