@@ -4,8 +4,11 @@ package io.sagaledger.placement;
 public record Footprint(long heapBytes, long diskBytes) {
     public static final Footprint ZERO = new Footprint(0, 0);
 
-    /** A snapshot can copy all tables, so they may fill only half of the heap. */
-    private static final int HEAP_DIVISOR = 2;
+    /**
+     * A shard refuses writes by the room of its fullest replica, in every site. A fifth of the state limit is reserved and a participant
+     * may use half of the rest, so refusals can start at 40%. The margin is that of the alert {@code SagaledgerStateFilling}.
+     */
+    private static final int MAX_STATE_PERCENT = 35;
 
     /** Free disk must remain for a quarter more data, and for the WAL. */
     private static final int DISK_GROWTH_DIVISOR = 4;
@@ -19,7 +22,7 @@ public record Footprint(long heapBytes, long diskBytes) {
     /**
      * Returns whether a node that hosts this footprint can add {@code replica}.
      *
-     * @param capacity the node's maximum heap and its free disk space
+     * @param capacity the node's state limit and its free disk space
      */
     boolean canAdd(Footprint replica, Footprint capacity) {
         Footprint required = computeRequiredCapacity(replica);
@@ -30,7 +33,7 @@ public record Footprint(long heapBytes, long diskBytes) {
     Footprint computeRequiredCapacity(Footprint replica) {
         Footprint total = add(replica);
         return new Footprint(
-                total.heapBytes * HEAP_DIVISOR,
+                Math.ceilDiv(total.heapBytes * 100, MAX_STATE_PERCENT),
                 replica.diskBytes + total.diskBytes / DISK_GROWTH_DIVISOR + WAL_RESERVE_BYTES);
     }
 }

@@ -70,7 +70,7 @@ public final class PlacementAgent {
         replicas = new ReplicaSet(node, storage, cleaner, environment, this::getMap);
         failures = new FailureDetector(node);
         moves = new MoveDriver(node, control, failures);
-        meter = new FootprintMeter(node, storage, control, environment);
+        meter = new FootprintMeter(node, control, environment);
         rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;
     }
@@ -139,7 +139,7 @@ public final class PlacementAgent {
             case AgentMessage.Gossip(MapRevision peerRevision, List<Integer> heardNodes) -> {
                 failures.recordReport(heardNodes);
                 if (revision.isNewerThan(peerRevision)) {
-                    environment.sendFrame(sourceNode, new AgentMessage.NewerMap(map).encodeFrame());
+                    sendMap(sourceNode);
                 } else if (peerRevision.isNewerThan(revision)) {
                     sendGossip(sourceNode);
                 }
@@ -154,9 +154,15 @@ public final class PlacementAgent {
     /** Gossips with one peer, and starts and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
     public void onTick() {
         failures.onTick(map.nodes());
-        List<Integer> peers = map.nodes().stream().filter(peer -> peer != node).toList();
+        List<Integer> peers =
+                map.nodes().stream().filter(other -> other != node).toList();
         gossipIndex = (gossipIndex + 1) % peers.size();
-        sendGossip(peers.get(gossipIndex));
+        int peer = peers.get(gossipIndex);
+        sendGossip(peer);
+        if (map.version() > 0 && !failures.listHeardNodes(NodeIds.getSite(peer)).contains(peer)) {
+            // A node whose map has no current address of any peer cannot ask for a newer one.
+            sendMap(peer);
+        }
         moves.advanceMoves(map, this::adoptMap);
         rereplication.onTick(map);
         cleaner.onTick();
@@ -167,9 +173,13 @@ public final class PlacementAgent {
                 peer, new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
     }
 
+    private void sendMap(int peer) {
+        environment.sendFrame(peer, new AgentMessage.NewerMap(map).encodeFrame());
+    }
+
     private void sendFootprint(int peer, int shard) {
         PlacementException.rethrowUnexpected(footprintReply, "a footprint query");
-        footprintReply = meter.measureReplica(map, shard)
+        footprintReply = meter.measureReplica(shard)
                 .thenAccept(result -> result.ifPresent(footprint ->
                         environment.sendFrame(peer, new AgentMessage.FootprintReply(shard, footprint).encodeFrame())));
     }

@@ -17,7 +17,7 @@ public interface PlacementEnvironment {
     /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
     void sendFrame(int node, byte[] frame);
 
-    /** Returns the maximum heap of this node and the free space of its data volume. */
+    /** Returns the heap that this node's tables may use, and the free space of its data volume. */
     Footprint measureCapacity();
 
     /** Returns the size of the files of the local replica of {@code shard}. */

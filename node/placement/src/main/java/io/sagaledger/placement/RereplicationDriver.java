@@ -99,7 +99,7 @@ final class RereplicationDriver {
         if (!hasRoom && shardsWarnedOf.add(shard)) {
             Footprint required = hosted.computeRequiredCapacity(replica);
             LOG.warn(
-                    "No room to re-replicate shard={}: this node needs heap_pool_bytes={} and has {}, and needs free_disk_bytes={} and has {}",
+                    "No room to re-replicate shard={}: this node needs state_limit_bytes={} and has {}, and needs free_disk_bytes={} and has {}",
                     shard,
                     required.heapBytes(),
                     capacity.heapBytes(),

@@ -111,7 +111,7 @@ final class NodeReplicas {
 
         NodePlacement placement = new NodePlacement(
                 config.dataDirectory(),
-                resources.memory.getPoolBytes(),
+                resources.capacity.getMaxTableBytes(),
                 threads,
                 context.transport,
                 context.membership,

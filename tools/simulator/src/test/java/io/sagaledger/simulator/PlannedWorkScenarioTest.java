@@ -80,6 +80,23 @@ class PlannedWorkScenarioTest {
         }
     }
 
+    /** The cut links stand for an initial map whose addresses all belong to replaced machines. */
+    @Test
+    void sendsTheMapToAnEmptyNodeThatReachesNoPeer() {
+        try (var scenario = createScenario()) {
+            assertThat(requestChange(scenario, changeAddress("s2n2"))).isEmpty();
+            SimulatedNode emptyNode = scenario.getNode("s1n2");
+            emptyNode.wipeDisk();
+            scenario.cutOneWay("s1n2", "s1n1", "s2n1", "s2n2", "s3n1", "s3n2", "s4n1", "s4n2", "s5n1", "s5n2");
+            scenario.runFor(5 * Nanos.SECOND);
+
+            emptyNode.startProcess();
+            scenario.runFor(5 * Nanos.SECOND);
+
+            assertThat(emptyNode.findProcess().getClusterMap().addresses()).containsOnlyKeys(NodeIds.parse("s2n2"));
+        }
+    }
+
     private static Scenario createScenario() {
         return new Scenario(1, Scenario.TWO_NODES_PER_SITE);
     }
