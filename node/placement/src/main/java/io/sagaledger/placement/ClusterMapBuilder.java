@@ -52,7 +52,7 @@ public final class ClusterMapBuilder {
 
     public void removeNode(int node) {
         List<Integer> shards = IntStream.range(0, members.length)
-                .filter(shard -> base.hasReplica(shard, node) || base.isMovingTo(shard, node))
+                .filter(shard -> base.retainsReplica(shard, node) || base.isMovingTo(shard, node))
                 .boxed()
                 .toList();
         if (!shards.isEmpty()) {

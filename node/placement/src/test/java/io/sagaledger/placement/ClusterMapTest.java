@@ -75,6 +75,19 @@ class ClusterMapTest {
     }
 
     @Test
+    void refusesToRemoveTheSourceOfAnUnfinishedCopy() {
+        ClusterMap switched = applyChange(ClusterMap.createInitial(Topology.createUniform(1, 1, 1), 1), builder -> {
+            builder.putNode(S1N2, ADDRESS);
+            builder.replaceVoter(0, S1N2);
+            builder.replaceVoter(1, S1N2);
+        });
+        ClusterMap oneFinished = applyChange(switched, builder -> builder.finishMove(MOVE));
+
+        assertThatThrownBy(() -> applyChange(oneFinished, builder -> builder.removeNode(S1N1)))
+                .hasMessageContaining("shards=[1]");
+    }
+
+    @Test
     void rebalanceMovesOnlyTheNewNodesShareAndKeepsSitesAligned() {
         ClusterMap map = applyChange(
                 INITIAL,

@@ -11,11 +11,15 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -163,10 +167,15 @@ public final class ClusterCommand {
         ClusterDirectory.Change change = new ClusterDirectory(connection.getClusterDirectory()).prepareRemoval(nodeId);
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             if (findNode(client, node).isPresent()) {
-                new MoveRunner(client, options.concurrency)
-                        .runMoves(client.planMoves(List.of(node)).stream()
-                                .filter(move -> move.source().equals(node))
-                                .toList());
+                MoveRunner runner = new MoveRunner(client, options.concurrency);
+                // The plan omits a shard whose voter has switched, although its copy from an earlier run may be
+                // unfinished.
+                runner.runMoves(client.getPlacement().moves().stream()
+                        .filter(move -> move.switched() && move.source().equals(node))
+                        .toList());
+                runner.runMoves(planMoves(client, List.of(node)).stream()
+                        .filter(move -> move.source().equals(node))
+                        .toList());
             }
             client.removeNode(node);
         }
@@ -190,7 +199,7 @@ public final class ClusterCommand {
             @Option(names = "--dry-run", description = "Only print the moves.") boolean dryRun)
             throws IOException, InterruptedException {
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
-            List<ClusterApi.Move> moves = client.planMoves(excludedNodes == null ? List.of() : excludedNodes);
+            List<ClusterApi.Move> moves = planMoves(client, excludedNodes == null ? List.of() : excludedNodes);
             if (dryRun) {
                 Table table = new Table("SHARD", "SOURCE", "DESTINATION");
                 moves.forEach(move -> table.addRow(move.shard(), move.source(), move.destination()));
@@ -292,6 +301,35 @@ public final class ClusterCommand {
                 LostControlsReport.printReport(connection.createConfig(), forcedShards);
             }
         }
+    }
+
+    /** In the sites of {@code excludedNodes}, leaves out the other nodes that do not answer, because a move to one never ends. */
+    private static List<ClusterApi.Move> planMoves(ClusterApi client, List<String> excludedNodes)
+            throws IOException, InterruptedException {
+        Map<Integer, List<ClusterApi.Node>> nodesBySite = client.getPlacement().nodes().stream()
+                .collect(Collectors.groupingBy(node -> NodeIds.getSite(NodeIds.parse(node.id()))));
+        List<String> deadNodes = new ArrayList<>();
+        for (List<ClusterApi.Node> siteNodes : nodesBySite.values()) {
+            List<ClusterApi.Node> remainingNodes = siteNodes.stream()
+                    .filter(node -> !excludedNodes.contains(node.id()))
+                    .toList();
+            if (remainingNodes.size() < siteNodes.size()) {
+                List<String> siteDeadNodes = remainingNodes.stream()
+                        .filter(node -> client.findLocalState(node).isEmpty())
+                        .map(ClusterApi.Node::id)
+                        .toList();
+                // If none answers, the moves wait for them to start.
+                if (siteDeadNodes.size() < remainingNodes.size()) {
+                    deadNodes.addAll(siteDeadNodes);
+                }
+            }
+        }
+        return client
+                .planMoves(Stream.concat(excludedNodes.stream(), deadNodes.stream())
+                        .toList())
+                .stream()
+                .filter(move -> !deadNodes.contains(move.source()))
+                .toList();
     }
 
     private static void setDrained(ConnectionOptions connection, String target, boolean drained)
