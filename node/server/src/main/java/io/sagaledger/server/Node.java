@@ -9,6 +9,7 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.PersistenceMetrics;
+import io.sagaledger.server.placement.Membership;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,6 +101,10 @@ public final class Node implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    Membership getMembership() {
+        return context.membership;
     }
 
     private void startComponents() throws IOException {

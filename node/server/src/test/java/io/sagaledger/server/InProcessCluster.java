@@ -111,6 +111,10 @@ final class InProcessCluster implements AutoCloseable {
         }
     }
 
+    Node getNode(int node) {
+        return nodes.get(node);
+    }
+
     void closeAllNodes() {
         nodes.values().forEach(Node::close);
         nodes.clear();

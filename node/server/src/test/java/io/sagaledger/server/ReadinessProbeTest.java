@@ -3,10 +3,15 @@ package io.sagaledger.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.server.placement.Membership;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +54,30 @@ class ReadinessProbeTest {
             assertThat(sendProbe(cluster, lostNodes.getFirst(), ""))
                     .as("node that knows no token")
                     .isEqualTo(503);
+        }
+    }
+
+    /** An empty node is in this state from its first cluster map until it has opened its replicas. */
+    @Test
+    void nodeIsNotCaughtUpWhileItLacksAReplicaOfTheMap(@TempDir Path directory) throws Exception {
+        int node = NodeIds.parse("s1n2");
+        try (var cluster = new InProcessCluster(directory, 2)) {
+            cluster.startAllNodes();
+            Membership membership = cluster.getNode(node).getMembership();
+            ClusterMap map = membership.getMap();
+            int[][] members =
+                    Stream.of(map.topology().members()).map(int[]::clone).toArray(int[][]::new);
+            members[0][NodeIds.getSite(node)] = node;
+
+            membership.applyMap(
+                    new ClusterMap(1, map.topology().withMembers(members), map.nodes(), Map.of(), Set.of(), Map.of()));
+
+            for (int probeIndex = 0; probeIndex < 5; probeIndex++) {
+                assertThat(sendProbe(cluster, node, "?caught_up=true")).isEqualTo(503);
+                Thread.sleep(HealthMonitor.POLL_INTERVAL);
+            }
+            membership.applyMap(map);
+            cluster.waitUntilReady(node);
         }
     }
 

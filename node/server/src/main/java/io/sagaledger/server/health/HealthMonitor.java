@@ -46,6 +46,10 @@ public final class HealthMonitor {
     private final long startMillis = System.currentTimeMillis();
     private final ShardProber shards;
     private boolean hadCurrentSettings;
+
+    /** The shards that the cluster map assigned to this node at the latest sample of {@link #catchUp}. */
+    private volatile List<Integer> sampledShards = List.of();
+
     private volatile Health processHealth = Health.HEALTHY;
 
     public HealthMonitor(
@@ -92,7 +96,11 @@ public final class HealthMonitor {
             catchUp.recordSiteCatchUp(nowNanos);
         }
         readiness.recordSample(anyGroupHasQuorum.getLatestResult(), servesAvailableShards(nowNanos), nowNanos);
-        catchUp.recordSample(getClusterView().hasQuorum(), servesAllShards(nowNanos), nowNanos);
+        List<Integer> assignedShards = listAssignedShards();
+        // The grace period that earlier samples started does not cover a replica that they did not include.
+        catchUp.recordSample(
+                getClusterView().hasQuorum() && areShardsSampled(assignedShards), servesAllShards(nowNanos), nowNanos);
+        sampledShards = assignedShards;
         // An owner takes channel messages from the replicas in its own site, so one that is behind would delay it.
         if (shards.isSiteCatchingUp() || !isCaughtUp()) {
             threads.consensus.postTask(ConsensusNode::deferLeadershipRequests);
@@ -123,7 +131,18 @@ public final class HealthMonitor {
 
     /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
     public boolean isCaughtUp() {
-        return isReady() && processHealth == Health.HEALTHY && catchUp.isReady(System.nanoTime());
+        return isReady()
+                && processHealth == Health.HEALTHY
+                && areShardsSampled(listAssignedShards())
+                && catchUp.isReady(System.nanoTime());
+    }
+
+    private boolean areShardsSampled(List<Integer> shards) {
+        return shards.stream().allMatch(shard -> sampledShards.contains(shard) || isMoving(shard));
+    }
+
+    private List<Integer> listAssignedShards() {
+        return membership.getMap().listShards(config.self().node());
     }
 
     /** Returns whether some account shard answers, and this node lacks nothing that another replica could give it. */
@@ -158,11 +177,15 @@ public final class HealthMonitor {
                         && (hadCurrentSettings || getReplicaStatuses().stream().anyMatch(ShardProber::isServing)));
     }
 
-    /** Returns the shards whose local replica should serve and does not. */
+    /** Returns the shards whose local replica should serve and does not, or is not open yet. */
     private IntStream streamUnservedShards() {
-        return getReplicaStatuses().stream()
-                .filter(status -> !ShardProber.isServing(status) && !isMoving(status.shard()))
-                .mapToInt(ShardStatus::shard);
+        List<Integer> servedShards = getReplicaStatuses().stream()
+                .filter(ShardProber::isServing)
+                .map(ShardStatus::shard)
+                .toList();
+        return listAssignedShards().stream()
+                .filter(shard -> !servedShards.contains(shard) && !isMoving(shard))
+                .mapToInt(Integer::intValue);
     }
 
     private int getControlShard() {
