@@ -36,6 +36,16 @@ final class ConsensusLink {
     }
 
     /**
+     * Returns whether {@code frame} is from a process that has not heard this one, while another process of that node is connected. A
+     * restarted peer soon hears this node. A clone at an address that no peer dials never does, and must not displace the original.
+     */
+    boolean isFromUnconnectedProcess(Frame frame, long localBootNonce) {
+        return frame.id().bootNonce() != newestFrameId.bootNonce()
+                && frame.echo().bootNonce() != localBootNonce
+                && isConnected();
+    }
+
+    /**
      * Records that {@code frame} arrived, and returns whether it is the latest evidence that the peer works. A heartbeat is none
      * on a link that delivers nothing else, or only very late.
      */

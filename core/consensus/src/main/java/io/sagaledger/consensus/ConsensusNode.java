@@ -92,6 +92,9 @@ public final class ConsensusNode implements ConsensusCommands {
             return;
         }
         node.time.readClock();
+        if (link.isFromUnconnectedProcess(decoded, node.config.bootNonce())) {
+            return;
+        }
         if (link.recordArrival(decoded)) {
             observePeer(sourceNode, link, decoded);
         }
