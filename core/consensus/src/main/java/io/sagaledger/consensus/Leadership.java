@@ -20,6 +20,9 @@ final class Leadership {
     /** A leader that should transfer its group resigns if no follower catches up for a transfer within this time. */
     private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
 
+    /** Exceeds a replay of the log. Followers that are still slow afterwards may be so because of this leader. */
+    private static final long REPLAY_TIMEOUT_NANOS = 120_000 * Timeouts.MILLISECOND_NANOS;
+
     /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
     private static final int MAX_NEEDED_WINDOWS = 8;
 
@@ -28,6 +31,7 @@ final class Leadership {
     private final CommitTracker commits;
     private final LeaderLease lease;
     private final FollowerProgress[] followers = new FollowerProgress[SITE_COUNT];
+    private final long startNanos;
 
     private int transferSite = NodeIds.NONE;
     private long transferStartNanos;
@@ -40,6 +44,7 @@ final class Leadership {
         this.node = state.node;
         this.commits = commits;
         lease = new LeaderLease(state);
+        startNanos = node.time.getNanos();
         bestConnectedNanos = node.time.getNanos();
 
         bestSuitedNanos = node.time.getNanos();
@@ -101,7 +106,8 @@ final class Leadership {
         }
     }
 
-    void onTick(Health.OwnershipPolicy policy) {
+    void onTick(Health health, boolean replaying) {
+        Health.OwnershipPolicy policy = health.getOwnershipPolicy();
         if (isTransferring() && node.time.hasElapsed(transferStartNanos, TRANSFER_TIMEOUT_NANOS)) {
             transferSite = NodeIds.NONE;
         }
@@ -112,10 +118,10 @@ final class Leadership {
         } else if (node.time.hasElapsed(bestConnectedNanos, CONNECTIVITY_DELAY_NANOS)) {
             startTransfer(betterConnectedSite);
         }
-        if (keepsGroup(policy) || !hasElectableMajority()) {
+        if (keepsGroup(policy) || !hasElectableMajority(health)) {
             bestSuitedNanos = node.time.getNanos();
         }
-        if (!keepsGroup(policy)) {
+        if (!keepsGroup(policy) || replaying) {
             startTransfer(findSuccessor(QUORUM_SIZE));
         }
     }
@@ -125,14 +131,19 @@ final class Leadership {
     }
 
     /** Returns whether three other sites would keep the group, so that they can elect one of them without this leader's entries. */
-    private boolean hasElectableMajority() {
+    private boolean hasElectableMajority(Health health) {
         int siteMask = state.members.getSiteMask(peer -> keepsGroup(peer.getOwnershipPolicy()));
         if (node.getHealth() == Health.DEGRADED) {
             // This leader's links can be the cause of a follower's lag, which then lasts as long as its term.
             siteMask |=
                     state.members.getSiteMask(peer -> peer == Health.LAGGING) & ~state.members.getDegradedSiteMask();
         }
-        return Quorums.isQuorum(siteMask)
+        // A successor serves nothing until its replay ends, so a leader that serves is the better one.
+        boolean awaitsReplay = health.canServe()
+                && (siteMask & ~state.members.getReplayingSiteMask()) == 0
+                && !node.time.hasElapsed(startNanos, REPLAY_TIMEOUT_NANOS);
+        return !awaitsReplay
+                && Quorums.isQuorum(siteMask)
                 && IntStream.range(0, SITE_COUNT)
                                 .filter(site -> state.members.canLead(site, QUORUM_SIZE))
                                 .count()

@@ -13,6 +13,9 @@ final class Members {
     private final ConsensusLink[] links = new ConsensusLink[SITE_COUNT];
     private final @Nullable ReplicaSummary[] summaries = new ReplicaSummary[SITE_COUNT];
 
+    /** A bit for each site whose replica has been healthy at some time since this one started. */
+    private int everHealthySiteMask;
+
     Members(NodeContext node, int[] nodeIds) {
         this.node = node;
         this.nodeIds = nodeIds.clone();
@@ -56,6 +59,9 @@ final class Members {
 
     void setSummary(int site, @Nullable ReplicaSummary summary) {
         summaries[site] = summary;
+        if (summary != null && summary.health() == Health.HEALTHY) {
+            everHealthySiteMask |= 1 << site;
+        }
     }
 
     boolean isConnected(int site) {
@@ -83,6 +89,11 @@ final class Members {
             }
         }
         return mask;
+    }
+
+    /** Returns a bit for each peer site that is slow and was never seen healthy, as while it replays its log after all sites restarted. */
+    int getReplayingSiteMask() {
+        return getSiteMask(peer -> peer == Health.SLOW) & ~everHealthySiteMask;
     }
 
     /** Returns a bit for each peer site whose node is degraded, which a worse health of its replica hides. */

@@ -224,7 +224,7 @@ final class RaftReplica {
         }
         if (leadership != null) {
             Health health = monitor.updateHealth();
-            leadership.onTick(health.getOwnershipPolicy());
+            leadership.onTick(health, monitor.isReplaying());
             if (leadership.hasFailed(health)) {
                 becomeFollower();
             }

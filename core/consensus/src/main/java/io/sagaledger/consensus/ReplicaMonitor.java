@@ -21,6 +21,7 @@ final class ReplicaMonitor {
     private Health health = Health.ISOLATED;
     private long leaderContactNanos;
     private long acceptableLagNanos;
+    private boolean hasBeenCurrent;
 
     ReplicaMonitor(RaftState state, FollowerLease followerLease, EntryDelivery delivery, AppendReceiver receiver) {
         this.state = state;
@@ -41,7 +42,9 @@ final class ReplicaMonitor {
         if (lagMillis <= MAX_LAG_MILLIS || !hasCurrentMajority()) {
             acceptableLagNanos = time.getNanos();
         }
-        health = Health.selectWorse(state.node.getHealth(), computeReplicaHealth(lagMillis));
+        Health replicaHealth = computeReplicaHealth(lagMillis);
+        hasBeenCurrent |= replicaHealth == Health.HEALTHY;
+        health = Health.selectWorse(state.node.getHealth(), replicaHealth);
         return health;
     }
 
@@ -49,9 +52,9 @@ final class ReplicaMonitor {
         return state.members.countConnectedSites() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
     }
 
-    /** Returns whether the replica has had no leader since its start, and still applies the entries from before it. */
+    /** Returns whether the replica has not been current since its start, and still applies old entries. */
     boolean isReplaying() {
-        return leaderContactNanos == 0 && delivery.getApplyLagMillis() > MAX_LAG_MILLIS;
+        return !hasBeenCurrent && delivery.getApplyLagMillis() > MAX_LAG_MILLIS;
     }
 
     boolean isApplyLagging() {
