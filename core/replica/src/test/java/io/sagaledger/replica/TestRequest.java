@@ -12,7 +12,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.Set;
 
 /** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
-public record TestRequest(int value, boolean capturesSnapshot) implements SingleShardRequest, CutRequest {
+public record TestRequest(int value, boolean capturesSnapshot, int weight) implements SingleShardRequest, CutRequest {
     static final RecordFormat<TestRequest> FORMAT = new RecordFormat<>() {
         @Override
         public RowLayout getLayout(int typeCode) {
@@ -27,6 +27,15 @@ public record TestRequest(int value, boolean capturesSnapshot) implements Single
 
     public TestRequest(int value) {
         this(value, false);
+    }
+
+    public TestRequest(int value, boolean capturesSnapshot) {
+        this(value, capturesSnapshot, 1);
+    }
+
+    @Override
+    public int getWeight() {
+        return weight;
     }
 
     static TestRequest readFrom(ByteReader reader) {

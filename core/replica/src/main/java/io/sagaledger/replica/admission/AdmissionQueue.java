@@ -3,14 +3,16 @@ package io.sagaledger.replica.admission;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 
 /**
  * The writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state and
- * delays no admitted work. Each participant has one queue for new writes and one for decisions, and all queues take turns. When the wait
- * in a queue grows long, its further writes are refused on arrival and its queued ones are still served.
+ * delays no admitted work. Each participant has one queue for new writes and one for decisions, and all queues get equal weight admitted
+ * (start-time fair queuing). When the wait in a queue grows long, its further writes are refused on arrival and its queued ones are still served.
  */
 final class AdmissionQueue {
     /** Exceeds a takeover. */
@@ -30,6 +32,12 @@ final class AdmissionQueue {
 
         long overloadedUntilNanos = Long.MIN_VALUE;
 
+        /** The virtual time of the next admission. Each admitted write advances it by its weight. */
+        long startTag;
+
+        /** Orders queues with equal {@link #startTag}. */
+        long sequence;
+
         long getWaitNanos(long nowNanos) {
             return writes.isEmpty() ? 0 : nowNanos - writes.element().timerStartNanos;
         }
@@ -38,7 +46,14 @@ final class AdmissionQueue {
     private final Map<QueueKey, ParticipantQueue> queuesByKey = new HashMap<>();
 
     /** The queues that are not empty, in the order of their turns. */
-    private final ArrayDeque<ParticipantQueue> turns = new ArrayDeque<>();
+    private final PriorityQueue<ParticipantQueue> turns =
+            new PriorityQueue<>(Comparator.<ParticipantQueue>comparingLong(queue -> queue.startTag)
+                    .thenComparingLong(queue -> queue.sequence));
+
+    /** The start tag of the latest admitted write. */
+    private long virtualTime;
+
+    private long nextSequence;
 
     private int size;
 
@@ -52,7 +67,7 @@ final class AdmissionQueue {
             return;
         }
         if (queue.writes.isEmpty()) {
-            turns.add(queue);
+            scheduleTurn(queue);
         }
         queue.writes.add(write);
         size++;
@@ -62,12 +77,20 @@ final class AdmissionQueue {
     PendingWrite admitWrite(long nowNanos) {
         ParticipantQueue queue = turns.remove();
         PendingWrite write = queue.writes.remove();
+        virtualTime = queue.startTag;
+        queue.startTag += write.write.getWeight();
         if (!queue.writes.isEmpty()) {
-            turns.add(queue);
+            scheduleTurn(queue);
         }
         size--;
         write.timerStartNanos = nowNanos;
         return write;
+    }
+
+    private void scheduleTurn(ParticipantQueue queue) {
+        queue.startTag = Math.max(queue.startTag, virtualTime);
+        queue.sequence = nextSequence++;
+        turns.add(queue);
     }
 
     int size() {
@@ -86,7 +109,11 @@ final class AdmissionQueue {
         }
         size -= expired.size();
         turns.removeIf(queue -> queue.writes.isEmpty());
-        queuesByKey.values().removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
+        queuesByKey
+                .values()
+                .removeIf(queue -> queue.writes.isEmpty()
+                        && nowNanos >= queue.overloadedUntilNanos
+                        && (turns.isEmpty() || queue.startTag <= virtualTime));
         expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));
     }
 }

@@ -70,4 +70,48 @@ class AdmissionQueueTest {
     private void addWrite(long nowNanos) {
         queue.addOrRefuse(new PendingWrite(Principal.OPERATOR, new TestRequest(1), replies::add, nowNanos), nowNanos);
     }
+
+    @Test
+    void admitsEqualWeightsOfParticipantsWhoseWritesDifferInWeight() {
+        IntStream.range(0, 10).forEach(_ -> addWrite(1, 100));
+        IntStream.range(0, 1_000).forEach(_ -> addWrite(2, 1));
+
+        assertThat(admitWeight(2, 303)).isBetween(300, 301);
+    }
+
+    @Test
+    void keepsTheChargeOfAParticipantThatQueuesOneHeavyWriteAtATime() {
+        IntStream.range(0, 1_000).forEach(_ -> addWrite(2, 1));
+        addWrite(1, 100);
+        assertThat(admitWeight(1, 2)).isEqualTo(100);
+
+        queue.expireWrites(0);
+        addWrite(1, 100);
+
+        assertThat(admitWeight(1, 90)).isZero();
+    }
+
+    @Test
+    void givesNoCreditForTheTimeInWhichAParticipantQueuedNothing() {
+        IntStream.range(0, 1_000).forEach(_ -> addWrite(1, 1));
+        admitWeight(1, 500);
+        IntStream.range(0, 1_000).forEach(_ -> addWrite(2, 1));
+
+        assertThat(admitWeight(1, 100)).isBetween(49, 51);
+    }
+
+    /** Admits {@code writeCount} writes, and returns the weight of those of {@code participantId}. */
+    private int admitWeight(int participantId, int writeCount) {
+        return IntStream.range(0, writeCount)
+                .mapToObj(_ -> queue.admitWrite(0))
+                .filter(pending -> pending.principal.participantId() == participantId)
+                .mapToInt(pending -> pending.write.getWeight())
+                .sum();
+    }
+
+    private void addWrite(int participantId, int weight) {
+        queue.addOrRefuse(
+                new PendingWrite(new Principal(participantId, 1), new TestRequest(1, false, weight), replies::add, 0),
+                0);
+    }
 }
