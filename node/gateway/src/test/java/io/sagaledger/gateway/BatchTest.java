@@ -1,21 +1,27 @@
 package io.sagaledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.WorkClass;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -210,5 +216,26 @@ class BatchTest extends GatewayTestBase {
             queue.setRate(ParticipantQueue.WRITE_COST / 0.2);
             queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.STREAM);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"x,20000", "{\"op\":\"get_account\"},20000", "' ',2000000"})
+    void slowsABatchWhoseLinesStartNoOperationAndServesTheOthers(String line, int lineCount) throws Exception {
+        long nowNanos = System.nanoTime();
+        backend.nanoClock = () -> nowNanos;
+        String lastLine = "{'op':'get_account','id':1}\n";
+        var response = client.sendAsync(
+                buildRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", (line + "\n").repeat(lineCount) + lastLine)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+
+        assertThat(sendUnchecked(buildRequest(FakeBackend.PAYEE_TOKEN, "POST /v1/batch", "x\n" + lastLine))
+                        .body())
+                .hasLineCount(2);
+        assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        var laterNanos = new AtomicLong(nowNanos);
+        backend.nanoClock = () -> laterNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+        assertThat(response.get().body()).hasLineCount(line.isBlank() ? 1 : lineCount + 1);
     }
 }

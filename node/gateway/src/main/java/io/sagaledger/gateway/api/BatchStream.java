@@ -16,6 +16,7 @@ import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -30,6 +31,12 @@ final class BatchStream implements ExchangeListener {
     private static final int MAX_OUTSTANDING_LINES = 200_000;
     /** Limits how long a buffered batch occupies its event loop at a time, as the size of a socket read does for others. */
     private static final int MAX_BLOCKS_PER_ITERATION = 16;
+
+    /** Estimates the CPU time of an invalid line: an exception, a new parser and an error result. */
+    private static final long INVALID_LINE_NANOS = 20_000;
+
+    private static final long BLANK_LINE_NANOS = 200;
+    private static final long NANOS_PER_LINE_BYTE = 5;
 
     private static final long REVOCATION_CHECK_MILLIS = 500;
 
@@ -147,7 +154,7 @@ final class BatchStream implements ExchangeListener {
                 return startLines(Unpooled.EMPTY_BUFFER);
             }
             if (blockCount == MAX_BLOCKS_PER_ITERATION) {
-                yieldEventLoop();
+                yieldEventLoop(TimeUnit.MICROSECONDS.toNanos(1));
                 return false;
             }
             currentBlock = queuedInput.removeBlock();
@@ -156,13 +163,13 @@ final class BatchStream implements ExchangeListener {
     }
 
     /** Unlike an immediate task, a scheduled one runs only after the event loop has served its sockets. */
-    private void yieldEventLoop() {
+    private void yieldEventLoop(long delayNanos) {
         yielded = true;
         Runnable resumeAction = () -> {
             yielded = false;
             flush.scheduleFlush();
         };
-        var _ = context.eventLoop().schedule(resumeAction, 1, TimeUnit.MICROSECONDS);
+        var _ = context.eventLoop().schedule(resumeAction, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Returns false if a line must wait, in which case the rest of {@code content} is unread. */
@@ -176,6 +183,9 @@ final class BatchStream implements ExchangeListener {
                 memoryWaiter.resetDelay();
                 requiredBytes = ResultSize.MIN_BYTES;
                 splitter.discardLine();
+                if (yielded) {
+                    return false;
+                }
             }
             if (!content.isReadable()) {
                 return true;
@@ -196,8 +206,20 @@ final class BatchStream implements ExchangeListener {
         try {
             return tryStartOperation(splitter.getLineBytes(), splitter.getLineLength());
         } catch (RuntimeException exception) {
-            sendResult(lineCount++, Responder.describeFailure(exception));
+            Result failure = Responder.describeFailure(exception);
+            sendResult(lineCount++, failure);
+            if (failure.getStatus() != ErrorCode.OVERLOADED.getHttpStatus()) {
+                chargeUnusableLine(INVALID_LINE_NANOS);
+            }
             return true;
+        }
+    }
+
+    /** Such a line reaches no shard, so no admission limit slows its sender. */
+    private void chargeUnusableLine(long baseNanos) {
+        long delayNanos = queue.chargeUnusableLine(baseNanos + NANOS_PER_LINE_BYTE * splitter.getLineLength());
+        if (delayNanos > 0) {
+            yieldEventLoop(delayNanos);
         }
     }
 
@@ -217,6 +239,7 @@ final class BatchStream implements ExchangeListener {
         }
         Fields fields = context.clearFields();
         if (!context.parser().parseObject(bytes, 0, length, fields)) {
+            chargeUnusableLine(BLANK_LINE_NANOS);
             return true;
         }
         if (revoked) {

@@ -23,8 +23,11 @@ public final class ParticipantQueue {
     /** A write takes about 40 us on all replicas together. */
     private static final int CPU_NANOS_PER_COST = 40;
 
-    /** Encoding a participant's replays takes at most this part of one event loop, on which the others' requests wait. */
-    private static final double MAX_REPLAY_UTILIZATION = 0.3;
+    /** A participant's replays, and its unusable batch lines, each take at most this part of one event loop, on which the others' requests wait. */
+    private static final double MAX_LOOP_UTILIZATION = 0.3;
+
+    /** Lets a batch have about 300 invalid lines in a row without a pause. */
+    private static final long UNUSABLE_LINE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -62,6 +65,7 @@ public final class ParticipantQueue {
     private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong pageCpuNanos = new AtomicLong();
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong unusableLinesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
@@ -158,9 +162,20 @@ public final class ParticipantQueue {
 
     /** Returns how long a replay must wait before it reads its next page. The replays of a participant take turns. */
     public long reserveReplayPage() {
+        return reserveLoopTime(replayEndNanos, pageCpuNanos.get());
+    }
+
+    /** Charges a blank or invalid batch line that took {@code cpuNanos}. Returns how long its batch must pause, or 0. */
+    public long chargeUnusableLine(long cpuNanos) {
+        long backlogNanos = reserveLoopTime(unusableLinesEndNanos, cpuNanos);
+        return backlogNanos > UNUSABLE_LINE_BURST_NANOS ? backlogNanos : 0;
+    }
+
+    /** Returns the time until the work that was reserved earlier has drained. */
+    private long reserveLoopTime(AtomicLong reservedUntilNanos, long cpuNanos) {
         long nowNanos = node.getNanoTime();
-        long intervalNanos = (long) (pageCpuNanos.get() / MAX_REPLAY_UTILIZATION);
-        return replayEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + intervalNanos)
+        long intervalNanos = (long) (cpuNanos / MAX_LOOP_UTILIZATION);
+        return reservedUntilNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + intervalNanos)
                 - intervalNanos
                 - nowNanos;
     }
