@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
@@ -134,10 +139,61 @@ class ConnectionTest extends GatewayTestBase {
     }
 
     @Test
-    void closesConnectionsAboveTheLimit() throws Exception {
+    void closesTheOldestAnonymousConnectionAboveTheLimit() throws Exception {
         restartGateway(new GatewayLimits(1_000, 1_000, 1, 600_000, 10, 10), null);
-        sendRequest(null, "GET /healthz", "");
+        try (Socket oldest = openIdleConnection("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+            assertThat(sendRequest(null, "GET /healthz", "").status()).isEqualTo(200);
 
-        assertThat(exchangeRaw("")).isEmpty();
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void closesOnlyIdleConnectionsOfTheParticipantThatHasTheMost() throws Exception {
+        restartGateway(new GatewayLimits(1_000, 1_000, 10, 600_000, 100, 100), null);
+        List<Socket> sockets = new ArrayList<>();
+        try (Socket other = openIdleConnection(createRead(FakeBackend.PAYEE_TOKEN))) {
+            backend.deferredRequests = _ -> true;
+            sockets.add(sendRaw(createRead(FakeBackend.PAYER_TOKEN)));
+            Runnable response = backend.deferredResponses.take();
+            backend.deferredRequests = _ -> false;
+            while (sockets.size() < 9) {
+                sockets.add(openIdleConnection(createRead(FakeBackend.PAYER_TOKEN)));
+            }
+
+            sockets.add(openIdleConnection(createRead(FakeBackend.OPERATOR_TOKEN)));
+
+            assertThat(sockets.get(1).getInputStream().read()).isEqualTo(-1);
+            response.run();
+            readResponse(sockets.getFirst());
+            other.getOutputStream().write(createRead(FakeBackend.PAYEE_TOKEN).getBytes(StandardCharsets.UTF_8));
+            readResponse(other);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static String createRead(String token) {
+        return "GET /v1/accounts/1 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+    }
+
+    private Socket openIdleConnection(String request) throws IOException {
+        Socket socket = sendRaw(request);
+        readResponse(socket);
+        return socket;
+    }
+
+    private static void readResponse(Socket socket) throws IOException {
+        var head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            int value = socket.getInputStream().read();
+            assertThat(value).as("the next byte of a response").isNotNegative();
+            head.append((char) value);
+        }
+        Matcher length = Pattern.compile("(?i)content-length: (\\d+)").matcher(head);
+        assertThat(length.find()).isTrue();
+        socket.getInputStream().skipNBytes(Integer.parseInt(length.group(1)));
     }
 }

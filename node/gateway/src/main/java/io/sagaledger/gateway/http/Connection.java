@@ -32,14 +32,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The unfinished responses to complete requests other than GET, whose streams need not end. */
     private final AtomicInteger dueResponseCount = new AtomicInteger();
 
-    private int waitingExchangeCount;
+    private final AtomicInteger waitingExchangeCount = new AtomicInteger();
     private int idleCheckCount;
 
-    Connection(Channel channel, ConnectionInitializer.LoopServices services, MemoryBudget budget) {
+    Connection(
+            Channel channel,
+            ConnectionInitializer.LoopServices services,
+            MemoryBudget budget,
+            ConnectionShares shares) {
         this.channel = channel;
         this.requestHandler = services.requestHandler();
         this.flush = services.flushQueue().createFlush(channel::flush);
-        this.memory = new ConnectionMemory(budget, services.anonymousMemory().createHolder(this::closeAbruptly));
+        this.memory = new ConnectionMemory(
+                budget,
+                services.anonymousMemory().createHolder(this::closeAbruptly),
+                shareId -> shares.assignShare(this, shareId));
         this.throttle = new InputThrottle(channel, memory);
         this.arrivals = new ArrivalTracker(services.interruptions(), throttle::hasUnprocessedInput);
     }
@@ -76,7 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void addWaitingExchanges(int count) {
-        waitingExchangeCount += count;
+        waitingExchangeCount.addAndGet(count);
     }
 
     void addDueResponses(int count) {
@@ -86,6 +93,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Any thread may call it. */
     boolean hasUnsentResponses() {
         return dueResponseCount.get() > 0 || unsentBytes.get() > 0;
+    }
+
+    /** Any thread may call it. */
+    boolean isIdle() {
+        return waitingExchangeCount.get() == 0 && !hasUnsentResponses();
+    }
+
+    /** Any thread may call it. */
+    void scheduleEviction() {
+        channel.eventLoop().execute(() -> {
+            if (channel.isOpen()) {
+                closeAbruptly();
+            }
+        });
     }
 
     /** Returns the promise for a write of {@code byteCount} bytes, and schedules a flush. */
@@ -110,12 +131,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Skips the closing messages of HTTP/2 and TLS, which would keep the buffers allocated until the client reads. */
     private void closeAbruptly() {
-        LOGGER.debug("Closing the connection of {} to free anonymous memory", channel.remoteAddress());
+        LOGGER.debug("Closing the connection of {} to make room for others", channel.remoteAddress());
         channel.pipeline().firstContext().close();
     }
 
     private void closeIfIdle() {
-        if (waitingExchangeCount > 0 && unsentBytes.get() == 0) {
+        if (waitingExchangeCount.get() > 0 && unsentBytes.get() == 0) {
             recordProgress();
         } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {
             close();

@@ -44,6 +44,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
     private final GatewayConfig config;
     private final ChannelGroup connections;
+    private final ConnectionShares shares;
     private final Map<EventExecutor, LoopServices> services;
 
     /** The objects that the connections of one event loop share. */
@@ -57,6 +58,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             GatewayConfig config, ChannelGroup connections, Map<EventExecutor, LoopServices> services) {
         this.config = config;
         this.connections = connections;
+        this.shares = new ConnectionShares(config.limits().maxConnections());
         this.services = services;
     }
 
@@ -78,11 +80,9 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
         Connection connection = new Connection(
-                channel, Objects.requireNonNull(services.get(channel.eventLoop())), config.memoryBudget());
-        if (connections.size() >= config.limits().maxConnections()) {
-            connection.close();
-            return;
-        }
+                channel, Objects.requireNonNull(services.get(channel.eventLoop())), config.memoryBudget(), shares);
+        shares.addConnection(connection);
+        var _ = channel.closeFuture().addListener(_ -> shares.removeConnection(connection));
         connections.add(channel);
         connection.startIdleTimer(config.limits().idleTimeoutMillis());
         SslContext sslContext =

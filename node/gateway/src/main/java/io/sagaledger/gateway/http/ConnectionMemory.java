@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.http;
 
 import io.sagaledger.memory.MemoryBudget;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class ConnectionMemory {
 
     private final MemoryBudget budget;
     private final AnonymousMemory.Holder anonymous;
+    private final IntConsumer ownerListener;
     private MemoryBudget.@Nullable Reservation owner;
     private long ownedBufferBytes;
     private long anonymousBufferBytes;
@@ -21,7 +23,9 @@ final class ConnectionMemory {
     private long peakUsageBytes;
     private boolean released;
 
-    ConnectionMemory(MemoryBudget budget, AnonymousMemory.Holder anonymous) {
+    /** {@code ownerListener} gets the id of the share that takes over the buffers, once. */
+    ConnectionMemory(MemoryBudget budget, AnonymousMemory.Holder anonymous, IntConsumer ownerListener) {
+        this.ownerListener = ownerListener;
         this.budget = budget;
         this.anonymous = anonymous;
     }
@@ -53,6 +57,9 @@ final class ConnectionMemory {
         if (anonymousBufferBytes > 0) {
             MemoryBudget.Reservation candidate = owner == null ? budget.createReservation(participantId) : owner;
             if (candidate.tryReserve(anonymousBufferBytes)) {
+                if (owner == null) {
+                    ownerListener.accept(participantId);
+                }
                 owner = candidate;
                 ownedBufferBytes += anonymousBufferBytes;
                 anonymous.releaseBytes(anonymousBufferBytes);
