@@ -70,6 +70,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private final InstantSource clock;
     private final FixedChannelPool pool;
     private final AddressSelector addresses;
+    private final ReadPacer pacer = new ReadPacer();
     /** Connections of earlier generations are not reused. */
     private long poolGeneration;
 
@@ -113,6 +114,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
 
     @Override
     public void channelCreated(Channel channel) {
+        channel.pipeline().addLast(pacer);
         if (secure) {
             channel.pipeline()
                     .addLast(sslContext.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
@@ -121,7 +123,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                         new HttpClientCodec(),
-                        new EndpointConnection());
+                        new EndpointConnection(pacer));
     }
 
     void sendPost(ApprovalPost post) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One keep-alive HTTP/1.1 connection, which carries one post at a time. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no result to handle.
 final class EndpointConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private final ReadPacer pacer;
     private @Nullable ApprovalPost currentPost;
     /** Null until the head of the final response has arrived. */
     private @Nullable VerdictParser parser;
@@ -24,6 +25,10 @@ final class EndpointConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean keepAlive;
     private long responseBytes;
     private long reservedBytes;
+
+    EndpointConnection(ReadPacer pacer) {
+        this.pacer = pacer;
+    }
 
     void expectResponse(ApprovalPost post) {
         currentPost = post;
@@ -33,6 +38,7 @@ final class EndpointConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        pacer.chargeMessage();
         ApprovalPost post = currentPost;
         if (post == null || post.result().isDone()) {
             context.close();

@@ -43,6 +43,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -51,6 +52,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ApprovalPosterTest {
@@ -256,6 +259,41 @@ class ApprovalPosterTest {
                     .hasSize(1);
             assertThat(results.getFirst()).isNotDone();
             assertThat(results.getLast()).isCompletedExceptionally();
+        }
+    }
+
+    /** At 16 MB/s, 10 connections that read at once need over 1 s for these responses, and 0.1 s if each has a rate of its own. */
+    @ParameterizedTest
+    @CsvSource({"1,30000", "2000000,1"})
+    void limitsTheRateAtWhichOneEndpointsResponsesAreRead(int chunkBytes, int chunkCount) throws Exception {
+        String content = (" ".repeat(97) + "{}\n").repeat(20_000).substring(0, chunkBytes);
+        String chunk = "%x\r\n%s\r\n".formatted(chunkBytes, content);
+        byte[] response = ("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+                        + chunk.repeat(chunkCount) + "0\r\n\r\n")
+                .getBytes(StandardCharsets.UTF_8);
+        try (var listener = new ServerSocket(0, 20, InetAddress.getLoopbackAddress());
+                var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+            ApprovalBatch batch = createBatch("large", "http://127.0.0.1:" + listener.getLocalPort(), Long.MAX_VALUE);
+            // The first round loads and compiles the code.
+            for (int round = 0; round < 2; round++) {
+                long startNanos = System.nanoTime();
+                var results =
+                        Stream.generate(() -> poster.postBatch(batch)).limit(10).toList();
+                for (int index = 0; index < results.size(); index++) {
+                    Socket socket = listener.accept();
+                    var _ = writers.submit(() -> {
+                        try (socket) {
+                            var _ = socket.getInputStream().read();
+                            socket.getOutputStream().write(response);
+                            return socket.getInputStream().readAllBytes();
+                        }
+                    });
+                }
+
+                assertThat(results)
+                        .allSatisfy(result -> assertThat(result.join()).isEmpty());
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+            }
         }
     }
 
