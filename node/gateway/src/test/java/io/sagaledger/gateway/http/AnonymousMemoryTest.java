@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.memory.MemoryBudget;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AnonymousMemoryTest {
     private final MemoryBudget budget = new MemoryBudget(1_600 << 10);
@@ -74,6 +77,18 @@ class AnonymousMemoryTest {
         IntStream.range(0, 19).forEach(_ -> new PooledConnection());
 
         assertThat(connection.closed).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K26", withExceptions = MultipleFailuresError.class)
+    void keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit() {
+        IntStream.range(0, 100).forEach(_ -> new PooledConnection());
+        var connection = new PooledConnection();
+        assertThat(connection.closed).isFalse();
+
+        IntStream.range(0, 100).forEach(_ -> new PooledConnection());
+
+        assertAll(() -> assertThat(connection.closed).isFalse());
     }
 
     private final class PooledConnection {

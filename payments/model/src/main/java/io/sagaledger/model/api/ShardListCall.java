@@ -97,7 +97,7 @@ public final class ShardListCall<P extends Response, T> {
     }
 
     public void buildPage() {
-        startRound(trimParts().subList(0, 1));
+        call.runFanOut(parts.size(), () -> startRound(trimParts().subList(0, 1)));
     }
 
     private void startRound(List<Part> unfinishedParts) {

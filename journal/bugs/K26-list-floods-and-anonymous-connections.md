@@ -1,0 +1,19 @@
+# K26: A flood of lists delays other banks, and a flood of connections evicts valid clients
+
+Listed as open in the journal, in [resource exhaustion](../resource-exhaustion.md) and [API threads](../api-threads.md).
+
+## Lists of holds
+
+A `list_holds` line is admitted as one read, and then scans every shard. All lines of a batch started at once, so their scans were queued at the workers before they were charged.
+
+`ShardListCall` now waits in its participant's `FanOutQueue`, which allows 2,048 shard reads per event loop. That covers `list_accounts` too. Cost: with 60 shards,
+34 lists of a participant run at a time on each event loop, and the others wait.
+
+`ListFloodTest` had 1,000 outstanding scans without the fix. The run with 1 M holds was not repeated, so the effect on the other bank's latency is not measured.
+
+## Anonymous connections
+
+Open. Until a connection has presented a token, the node cannot tell it from a flood. If more connections arrive during its handshake than half of the anonymous memory holds, it is evicted.
+Shares by source address were not built, because behind a proxy all clients have one address.
+
+`AnonymousMemoryTest.keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit` is expected to fail.
