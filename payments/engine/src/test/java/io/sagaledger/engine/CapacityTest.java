@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
@@ -28,10 +29,13 @@ import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CapacityTest {
     private static final long HEAP_BYTES = 100_000;
@@ -205,6 +209,63 @@ class CapacityTest {
 
         setCapacity(new ShardCapacity(UNLIMITED, 0, 0, UNLIMITED));
         assertProblem(cluster.submitRequest(new Deposit(PAYER, "deposit", 1)), ErrorCode.CAPACITY_EXCEEDED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
+    void createsTheNextAccountOfAParticipantAfterAnotherHasRequestedItsId() {
+        long nextId = unusedAccountIds.nextLong();
+        cluster.submitRequest(runaway, new CreateAccount(nextId, "EUR", null, 0, Limits.NONE));
+
+        Response response = cluster.submitRequest(other, new CreateAccount(nextId, "EUR", null, 0, Limits.NONE));
+
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Account.class));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
+    void admitsTheAccountsOfASmallParticipantAfterNineOthersHaveFlooded() {
+        setCapacity(SMALL_HEAP);
+        for (int index = 0; index < 9; index++) {
+            Principal flooder = cluster.createParticipant("flooder-" + index, null);
+            Response response;
+            do {
+                response = cluster.submitRequest(
+                        flooder, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE));
+            } while (response instanceof Response.Account);
+            assertProblem(response, ErrorCode.CAPACITY_EXCEEDED);
+        }
+
+        List<Response> responses = Stream.generate(() -> cluster.submitRequest(
+                        other, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)))
+                .limit(10)
+                .toList();
+
+        assertAll(() -> assertThat(responses).hasOnlyElementsOfType(Response.Account.class));
+    }
+
+    /** The test reports the free space as the nodes do, with 160 bytes for each transfer. */
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
+    void admitsTheTransfersOfAnotherParticipantAfterAFloodOfADay() {
+        long freeBytes = 10_000;
+        for (int hour = 0; hour < 24; hour += 2) {
+            setCapacity(new ShardCapacity(UNLIMITED, 0, freeBytes, UNLIMITED));
+            String prefix = hour + "-";
+            for (int index = 0;
+                    cluster.awaitResponse(runaway, createRequest(prefix + index, PAYEE, 1, false))
+                            instanceof Response.Transfer;
+                    index++) {
+                freeBytes = Math.max(0, freeBytes - 160);
+                setCapacity(new ShardCapacity(UNLIMITED, 0, freeBytes, UNLIMITED));
+            }
+            cluster.advanceTime(Duration.ofHours(2).toMillis());
+        }
+
+        Response response = cluster.awaitResponse(
+                other, new CreateTransfer(SAME_SHARD_PAYEE, "key", PAYEE, 1, TIMEOUT_MILLIS, null, false, true));
+
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
     }
 
     private void setCapacity(ShardCapacity capacity) {

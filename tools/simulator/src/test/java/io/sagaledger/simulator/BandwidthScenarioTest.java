@@ -2,12 +2,17 @@ package io.sagaledger.simulator;
 
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.history.Operation;
 import io.sagaledger.simulator.network.Link;
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The load ignores latency, and a simulated node has no admission controller, so the backlog of a full link grows for the whole test. */
 class BandwidthScenarioTest {
@@ -99,6 +106,43 @@ class BandwidthScenarioTest {
         assertThat(burst).map(scenario::awaitResponse).hasOnlyElementsOfType(Response.Transfer.class);
         load.awaitAllCompleted();
         assertThat(load.takeMaxLatencyNanos()).isLessThan(2 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K22", withExceptions = MultipleFailuresError.class)
+    void servesOtherTransfersWhileOneParticipantFillsAllLinks() {
+        var load = new FixedRateLoad(scenario, "s3n1");
+        scenario.executeRequest("s1n1", new PutParticipant("flood", Patch.ofAbsent(), "secret"));
+        var token = new CreateToken("flood", "flood-hash");
+        Principal flooder =
+                token.getPrincipal(((Response.SettingsExcerpt) scenario.executeRequest("s1n1", token)).excerpt());
+        List<Long> payers = IntStream.range(0, 5)
+                .mapToObj(shard -> scenario.createAccount(shard, "flood"))
+                .toList();
+        network.limitBandwidth(links, 62_500);
+        scenario.runFor(2 * SECOND);
+        assertThat(load.takeMaxLatencyNanos()).isLessThan(SECOND);
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
+        int ratePerSecond = 200;
+        for (int index = 0; index < 3 * ratePerSecond; index++) {
+            var transfer = new CreateTransfer(
+                    payers.get(index % 5),
+                    PackedKey.of("large-" + index),
+                    payers.get((index + 1) % 5),
+                    1,
+                    25_000,
+                    null,
+                    false,
+                    true,
+                    null,
+                    attributes,
+                    Response.PayeeHint.NONE);
+            scenario.client.submitRequest(scenario.cluster.getNodes().get(index / 5 % 5), flooder, transfer, _ -> {});
+            scenario.runFor(SECOND / ratePerSecond);
+        }
+        load.awaitAllCompleted();
+        long maxLatencyNanos = load.takeMaxLatencyNanos();
+        assertAll(() -> assertThat(maxLatencyNanos).isLessThan(2 * SECOND));
     }
 
     /** Returns the mean traffic of a link. */

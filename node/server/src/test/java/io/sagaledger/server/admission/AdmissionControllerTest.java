@@ -2,6 +2,7 @@ package io.sagaledger.server.admission;
 
 import static io.sagaledger.server.admission.ClusterModel.CAPACITY_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.gateway.operation.ParticipantQueue.Source;
 import io.sagaledger.replica.machine.WorkClass;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AdmissionControllerTest {
     private static final int STEADY_RATE_PER_SECOND = 10_000;
@@ -347,6 +350,23 @@ class AdmissionControllerTest {
             cluster.runForSeconds(0.5);
             assertThat(cluster.isSaturated()).as("step=%d", step).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K21", withExceptions = MultipleFailuresError.class)
+    void refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts() {
+        List<Client> others = addClients(4, CAPACITY_PER_SECOND * 4 / 5);
+        Client small = cluster.addClient(500);
+        cluster.runForSeconds(90);
+        assertUnthrottled(others);
+
+        Client flood = cluster.addClient(4 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(20);
+
+        assertThat(flood.refusedCount).isPositive();
+        assertThat(small.refusedCount).isZero();
+        long refusalCount = countRefusals(others);
+        assertAll(() -> assertThat(refusalCount).isZero());
     }
 
     private List<Client> addClients(int count, int totalRatePerSecond) {
