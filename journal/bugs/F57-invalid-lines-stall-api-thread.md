@@ -16,7 +16,7 @@ reaches no shard, so no admission limit slowed it.
 `ParticipantQueue` charges an estimate of the CPU time of each invalid or blank line, in the way that it spaces replays, and a batch pauses after such a line
 while the participant is above 30% of one thread. The estimate is fixed, because measured time would include collector pauses. Lines that get 429 are not charged.
 
-Cost: per node, a participant gets results for about 15,000 invalid lines per second. That also applies to the remaining lines of a revoked token.
+Cost: per node, a participant gets results for about 15,000 invalid lines per second.
 Its batches without such lines do not pause.
 
 ## Tests
