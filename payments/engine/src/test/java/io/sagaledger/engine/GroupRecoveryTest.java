@@ -201,6 +201,22 @@ class GroupRecoveryTest {
     }
 
     @Test
+    void findsTheLegsOfALostGroupWithoutTheArchive() {
+        Runnable rollback = cluster.prepareRollback(0);
+        long startMillis = cluster.getTimeMillis() - Duration.ofHours(1).toMillis();
+        fixture.runGroup("key", LOCAL_LEGS);
+        rollback.run();
+        MemoryHistory history = cluster.getOwner(0).history;
+        history.failLookupsBefore(startMillis - Duration.ofDays(1).toMillis());
+
+        cluster.reconcileShards(0, 1, startMillis);
+
+        history.failLookupsBefore(Long.MIN_VALUE);
+        fixture.runGroup("key", LOCAL_LEGS);
+        assertPaidOnce();
+    }
+
+    @Test
     void reportsAGroupWhoseFirstLegExpiredAfterItsCommitWasLost() {
         TransferId id = fixture.startGroup("key", LOCAL_LEGS);
         Runnable rollback = cluster.prepareRollback(0);

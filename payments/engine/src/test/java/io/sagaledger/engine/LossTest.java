@@ -23,6 +23,8 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
@@ -64,6 +66,57 @@ class LossTest {
 
         assertThat(cluster.runSaga(REQUEST).state()).isEqualTo(TransferState.COMPLETED);
         assertTransferredOnce();
+    }
+
+    @Test
+    void completesTheRetryOfACapturedHoldWithTheCapturedAmount() {
+        CreateTransfer hold = createRequest("key", PAYEE, 100, true);
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(new AcceptHold(cluster.runSaga(hold).id(), 30));
+        recoverCluster(rollback);
+
+        Response.Transfer retry = cluster.runSaga(hold);
+
+        assertThat(retry.state()).isEqualTo(TransferState.COMPLETED);
+        assertProblem(cluster.submitRequest(new AcceptHold(retry.id(), 70)), ErrorCode.INVALID_STATE);
+        assertTransferredOnce();
+    }
+
+    @Test
+    void leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay() {
+        loseTransfer(PAYER_SHARD);
+        cluster.submitRequest(new Withdraw(PAYER, "withdrawal", 990));
+
+        assertProblem(cluster.submitRequest(REQUEST), ErrorCode.INVALID_STATE);
+
+        cluster.submitRequest(new Deposit(PAYER, "deposit", 990));
+        assertThat(cluster.runSaga(REQUEST).state()).isEqualTo(TransferState.COMPLETED);
+        assertTransferredOnce();
+    }
+
+    @Test
+    void listsALostDebitWithoutTheArchive() {
+        failArchive(PAYER_SHARD);
+
+        loseTransfer(PAYER_SHARD);
+
+        assertThat(readLosses().count()).isOne();
+    }
+
+    @Test
+    void readsTheRefundTotalOfARecentTransferWithoutTheArchiveAfterAGeneration() {
+        failArchive(PAYEE_SHARD);
+        Response.Transfer original = cluster.runSaga(REQUEST);
+        cluster.prepareRollback(PAYER_SHARD).run();
+        recoverCluster(cluster.prepareRollback(PAYEE_SHARD));
+
+        assertThat(cluster.readRefundTotal(original)).isInstanceOf(Response.RefundTotal.class);
+    }
+
+    private void failArchive(int shard) {
+        cluster.getOwner(shard)
+                .history
+                .failLookupsBefore(cluster.getTimeMillis() - Duration.ofDays(1).toMillis());
     }
 
     @Test

@@ -12,9 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** A history in memory. */
 final class MemoryHistory implements HistoryWriter, HistoryReader {
+    private long unavailableBeforeMillis = Long.MIN_VALUE;
+
     private record Stored(Long keyHash, int rowType, long[] row, byte[] bytes) {
         HistoryRecord toRecord() {
             return new HistoryRecord(
@@ -150,5 +153,19 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     @Override
     public long getFirstOffset() {
         return firstOffset;
+    }
+
+    /** Makes a lookup fail that finds nothing newer than {@code timeMillis} and would continue before it, as an unreachable archive does. */
+    void failLookupsBefore(long timeMillis) {
+        unavailableBeforeMillis = timeMillis;
+    }
+
+    @Override
+    public <T> T findNewest(long keyHash, long minTimeMillis, Function<HistoryRecord, T> mapper) {
+        T result = HistoryReader.super.findNewest(keyHash, minTimeMillis, mapper);
+        if (result == null && minTimeMillis < unavailableBeforeMillis) {
+            throw new IllegalStateException("minTimeMillis=%d needs the archive".formatted(minTimeMillis));
+        }
+        return result;
     }
 }

@@ -158,11 +158,15 @@ final class TestCluster {
     }
 
     void reconcileShards(int firstShard, int secondShard) {
+        reconcileShards(firstShard, secondShard, 0);
+    }
+
+    void reconcileShards(int firstShard, int secondShard, long firstMillis) {
         for (int shard : new int[] {firstShard, secondShard}) {
             int peer = firstShard + secondShard - shard;
             TestReplica owner = owners.get(shard);
             owner.outbox.removeIf(message -> message.destination() == peer);
-            for (long startMillis = 0; startMillis != ChannelReconciler.END_OF_TIME; ) {
+            for (long startMillis = firstMillis; startMillis != ChannelReconciler.END_OF_TIME; ) {
                 byte[] description = owners.get(peer)
                         .machine
                         .getChannelReconciler()

@@ -19,7 +19,9 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -399,6 +401,25 @@ class ForcedRecoveryScenarioTest {
 
         assertThat(readLosses().count()).isZero();
         assertThat(findTransfer(request).capturedAmount()).isEqualTo(300);
+    }
+
+    @Test
+    void declinesNoRetryOfAMissingDebitBeforeTheReconciliation() {
+        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 2 * Scenario.OPENING_BALANCE);
+        var deposit = new Deposit(rolledBack, "deposit", Scenario.OPENING_BALANCE);
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", deposit);
+        scenario.executeTransfer("s1n2", request);
+
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+        scenario.executeTransfer("s3n1", deposit);
+        scenario.executeTransfer("s3n1", new Withdraw(rolledBack, "withdrawal", 1));
+        scenario.awaitResponse(scenario.submitRequest("s3n1", request));
+        reconnectPayeeShard.run();
+        scenario.executeTransfer("s3n1", new Deposit(rolledBack, "second", 1));
+
+        assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(readLosses().count()).isZero();
     }
 
     @Test

@@ -46,13 +46,16 @@ final class RefundQueries {
         });
     }
 
-    /** A total follows the original's credit, whose time is reliable unless a recovery of either shard can have repeated it. */
+    /**
+     * A total follows the original's credit. If this shard lost that, it follows the start of the gap. A saga that was credited after a recovery of its own
+     * shard can have had an earlier credit.
+     */
     private long findMinTotalMillis(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {
+        long originalGeneration = generations.getGeneration(original.shard());
+        boolean spansRecovery = original.sequence() <= originalGeneration * MachineState.SEQUENCES_PER_MILLISECOND
+                && creditedAtMillis >= originalGeneration;
         long minMillis = creditedAtMillis - CreditWindow.TIME_MARGIN_MILLIS;
-        boolean followsRecoveries = minMillis > generations.getGeneration(state.context.getShard())
-                && original.sequence()
-                        > generations.getGeneration(original.shard()) * MachineState.SEQUENCES_PER_MILLISECOND;
-        return followsRecoveries ? minMillis : Long.MIN_VALUE;
+        return spansRecovery ? Long.MIN_VALUE : state.losses.findEarliestMillis(minMillis, minMillis);
     }
 
     private ApplyResult readTotal(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {

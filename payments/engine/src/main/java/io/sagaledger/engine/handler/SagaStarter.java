@@ -241,9 +241,12 @@ final class SagaStarter {
     private ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
         saga.request = request;
         saga.startedByOperator = caller.principal().isOperator();
-        ApplyResult bookedResult = state.losses.isEmpty() ? null : LostDebits.answerBookedRetry(saga, state, history);
-        if (bookedResult != null) {
-            return bookedResult;
+        if (!state.losses.isEmpty()) {
+            ApplyResult booked = LostDebits.answerBookedRetry(saga, state, history);
+            ApplyResult retryResult = booked != null ? booked : LostDebits.completeOpenRetry(saga, state, engine);
+            if (retryResult != null) {
+                return retryResult;
+            }
         }
         engine.runSaga(saga);
         return TransferResults.awaitState(caller, saga, request::isAnsweredIn);

@@ -29,7 +29,12 @@ public record GroupRecord(Response.GroupStatus status, boolean committed, long t
     }
 
     public static @Nullable GroupRecord findById(HistoryReader history, TransferId id) {
-        return history.findNewest(id.keyHash(), record -> readIfMatching(record, id));
+        return findById(history, id, Long.MIN_VALUE);
+    }
+
+    /** Reads no archived record before {@code minTimeMillis}. */
+    public static @Nullable GroupRecord findById(HistoryReader history, TransferId id, long minTimeMillis) {
+        return history.findNewest(id.keyHash(), minTimeMillis, record -> readIfMatching(record, id));
     }
 
     void writeTo(ByteWriter writer) {

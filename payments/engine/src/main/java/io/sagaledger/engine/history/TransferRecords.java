@@ -59,8 +59,14 @@ public final class TransferRecords {
     }
 
     public static @Nullable TransferRecord findById(HistoryReader history, TransferId id) {
+        return findById(history, id, Long.MIN_VALUE);
+    }
+
+    /** Reads no archived record before {@code minTimeMillis}. */
+    public static @Nullable TransferRecord findById(HistoryReader history, TransferId id, long minTimeMillis) {
         return history.findNewest(
                 id.keyHash(),
+                minTimeMillis,
                 record -> findFirstMatch(
                         List.of(record),
                         id.shard(),

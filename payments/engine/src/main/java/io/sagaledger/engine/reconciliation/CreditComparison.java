@@ -42,11 +42,11 @@ final class CreditComparison {
         }
         for (Loss credit : executed.values()) {
             // A repeated credit has the id of its completed transfer, and a later time.
-            TransferRecord transfer =
-                    TransferRecords.findById(history, credit.transfer().id());
+            TransferRecord transfer = TransferRecords.findById(
+                    history, credit.transfer().id(), credit.stateValue() - CreditWindow.TIME_MARGIN_MILLIS);
             unmatched.add(
                     transfer == null || transfer.getReason() != null
-                            ? credit
+                            ? new Loss(credit.transfer(), Loss.State.OPEN)
                             : createMissingCredit(transfer)
                                     .withState(
                                             Loss.State.REPEATED,

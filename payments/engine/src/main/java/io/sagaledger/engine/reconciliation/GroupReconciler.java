@@ -52,7 +52,7 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater) {
     }
 
     /** Captures the open groups and branches. The result drops the peer's commits of the groups that have ended here, on any thread. */
-    BiFunction<GroupCommits, HistoryReader, GroupCommits> createFilter() {
+    BiFunction<GroupCommits, HistoryReader, GroupCommits> createFilter(long minEndMillis) {
         Set<TransferId> branchIds =
                 state.groups.listBranches().stream().map(Branch::getGroupId).collect(Collectors.toSet());
         Map<TransferId, OpenGroup> groupsById =
@@ -64,7 +64,7 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater) {
                             // finding is applied.
                             OpenGroup group = groupsById.get(leg.group().groupId());
                             return group == null
-                                    ? GroupRecord.findById(history, leg.group().groupId()) == null
+                                    ? GroupRecord.findById(history, leg.group().groupId(), minEndMillis) == null
                                     : !group.isLegTerminal(leg.group().legIndex());
                         })
                         .toList(),

@@ -2,12 +2,14 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
@@ -15,6 +17,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.replica.machine.ApplyResult;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,27 @@ public final class LostDebits {
                 ErrorCode.INVALID_STATE,
                 "transfer id=%s may have a refund that lost its debit in a forced recovery. Retry the earlier refunds with their keys first, or send a transfer instead"
                         .formatted(refund.original().toApiString()));
+    }
+
+    /**
+     * Completes a new {@code saga} whose credit has survived, without the approvals and the accept that it has had. A refusal has no effect,
+     * because a stored one would keep the key from ever debiting the payer. Returns null for any other saga.
+     */
+    public static @Nullable ApplyResult completeOpenRetry(Saga saga, MachineState state, SagaEngine engine) {
+        Loss loss = SurvivingCredits.findLoss(saga, Loss.State.OPEN, state.losses, state.context);
+        if (loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)) {
+            return null;
+        }
+        Reason refusal = engine.startAtStep(saga, Step.Name.CREDIT);
+        if (refusal == null) {
+            return new ApplyResult.Ready(saga.toResponse());
+        }
+        return new ApplyResult.Ready(new Response.Problem(
+                ErrorCode.INVALID_STATE,
+                "transfer id=%s with this key has paid its payee and lost its debit, which fails with reason=%s. Retry it once that is resolved. The request had no effect."
+                        .formatted(
+                                loss.transfer().id().toApiString(),
+                                refusal.name().toLowerCase(Locale.ROOT))));
     }
 
     /** Answers a new {@code saga} that retries a loss which the operator has booked, without moving money. Returns null for any other. */

@@ -37,6 +37,9 @@ import java.util.stream.Collectors;
  * that saga. Every other credit that only one of the two knows is recorded as a {@link Loss}.
  */
 public final class PaymentReconciler implements ChannelReconciler {
+    /** Exceeds the time from a generation to the repetition of its lost credits, unless their payer's shard is down for as long. */
+    private static final long MAX_REPEAT_DELAY_MILLIS = 43_200_000;
+
     private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
@@ -98,7 +101,10 @@ public final class PaymentReconciler implements ChannelReconciler {
         };
     }
 
+    /** The state value is the earliest time of the credit's transfer, which can precede a recent gap if the credit was repeated. */
     private Loss describeCredit(CreditWindow.Credit credit) {
+        long minTransferMillis =
+                state.losses.findEarliestMillis(credit.timeMillis() - MAX_REPEAT_DELAY_MILLIS, credit.timeMillis());
         Account payee = state.ledger.getAccount(credit.payee());
         return new Loss(
                 new Losses.Transfer(
@@ -111,7 +117,9 @@ public final class PaymentReconciler implements ChannelReconciler {
                         0,
                         Response.Transfer.UNKNOWN_PARTICIPANT,
                         payee.getParticipantId()),
-                Loss.State.OPEN);
+                Loss.State.OPEN,
+                minTransferMillis,
+                0);
     }
 
     @Override
@@ -119,7 +127,8 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (involvesControlShard(peerShard)) {
             return _ -> new Comparison(description, END_OF_TIME);
         }
-        BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter();
+        BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter =
+                groups.createFilter(startMillis - CreditWindow.TIME_MARGIN_MILLIS);
         return history -> {
             PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
             CreditWindow settled = CreditWindow.readSettledCredits(

@@ -9,7 +9,6 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.transfer.AcceptHold;
-import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -28,8 +27,8 @@ record UnreconciledSagas(MachineState state, long generation) {
     boolean needsFindings(Request write, IntPredicate isUnreconciled) {
         return switch (write) {
             case FencedWrite fenced -> needsFindings(fenced.write(), isUnreconciled);
-            // A lost refund is missing from the total of its original.
-            case CreateRefund refund -> isUnreconciled.test(getShard(refund.payee()));
+            // It can retry a missing debit, and a lost refund is missing from the total of its original.
+            case Request.Payment payment -> isUnreconciled.test(getShard(payment.payee()));
             case SubmitVerdict _, AcceptHold _, RejectHold _, VoidHold _ ->
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs sagas through the steps of their definitions, and compensates them in reverse. It knows no particular step. */
 public final class SagaEngine {
@@ -137,6 +138,18 @@ public final class SagaEngine {
                 context.sendMessage(shard, createRequest(saga));
             }
         });
+    }
+
+    /** Executes the leading local steps of the new {@code saga}, and continues at the step {@code name}. Returns the refusal of the first step, which leaves no record. */
+    public @Nullable Reason startAtStep(Saga saga, Step.Name name) {
+        for (; saga.getCurrentStep().kind() == StepKind.LOCAL; saga.setStepIndex(saga.getStepIndex() + 1)) {
+            if (beginStep(saga) instanceof StepResult.Refused refusal) {
+                return refusal.reason();
+            }
+            recordStep(saga);
+        }
+        skipToStep(saga, name);
+        return null;
     }
 
     /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way. */

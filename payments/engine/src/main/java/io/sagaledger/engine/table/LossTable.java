@@ -65,6 +65,14 @@ public final class LossTable {
         }
     }
 
+    /** Returns {@code timeMillis}, or the start of an earlier gap that ends after {@code minGapEndMillis}. */
+    public long findEarliestMillis(long minGapEndMillis, long timeMillis) {
+        return gaps.stream()
+                .filter(gap -> gap.endMillis() >= minGapEndMillis)
+                .mapToLong(Losses.Gap::startMillis)
+                .reduce(timeMillis, Math::min);
+    }
+
     public void recordAccountCreation(long account) {
         newAccounts.recordCreation(account);
     }

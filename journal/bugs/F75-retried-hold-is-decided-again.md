@@ -1,0 +1,21 @@
+# F75: The retry of a captured hold is decided again
+
+Found by a model acting as an independent tester.
+
+## How it showed
+
+A hold of 100 was captured with 55, and a forced recovery lost it on the payer's shard. Its retry was `held` again. An accept of 70 got 200 with `captured_amount` 55, and
+without an accept the hold expired and never debited the payer.
+
+## Cause
+
+A retry ran every step again, and found the surviving credit only at the credit step.
+
+## Fix
+
+From feature level 4, the retry of a missing debit checks the payer, holds the funds and completes in the same commit, with the amount of the credit. It asks no endpoint again, and so sends no `credited` either.
+A cluster of 0.3.0 has the bug until its upgrade is finalized. [F79](F79-declined-retry-binds-the-key.md) covers a retry that precedes the reconciliation.
+
+## Test
+
+`LossTest.completesTheRetryOfACapturedHoldWithTheCapturedAmount`.

@@ -1,0 +1,26 @@
+# F79: A declined retry binds the key of a missing debit
+
+Found by a model acting as an independent tester.
+
+## How it showed
+
+A forced recovery lost a deposit and the debit that it had funded. The bank's retry ended as `insufficient_funds`, and so did every later one, although the payee had the money.
+
+## Cause
+
+The refusal was stored under the key, like that of any transfer.
+
+## Fix
+
+From feature level 4, a retry of a missing debit that fails the payer's check gets 409 and leaves its key unused. Until its shard has reconciled with the payee's, nobody knows which payments are such
+retries, so at every level the owner holds back all payments to that shard: for up to 4 s after it took over, and then with 503.
+
+## Cost and limits
+
+Those payments used to wait as `crediting`. A retry of an existing key to that shard gets 503 too in that time. A cluster of 0.3.0 has the bug until its upgrade is finalized.
+
+The legs of a group are not covered. By the code, a retried group whose leg is declined ends as `compensated`, and the leg's missing debit stays listed for `audit resolve`. That was not run.
+
+## Tests
+
+`LossTest.leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay` and `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`.
