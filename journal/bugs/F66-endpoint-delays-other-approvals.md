@@ -12,9 +12,12 @@ One bank's endpoint answered each post with 2,000,000 chunks of one byte. Anothe
 
 ## Fix
 
-`ReadPacer` charges an endpoint for the bytes and chunks of all its connections, and pauses the one that has just been read until that charge has drained. The charge is
-fixed, because measured time would bill an endpoint for a collector pause. Cost: a node reads at most about 16 MB/s, or 200,000 verdicts/s, from one endpoint.
+`ReadPacer` charges an endpoint for the bytes and chunks of all its connections, and pauses the one that has just been read until that charge has drained.
+It also charges twice the elapsed time of the read, but at most 50 ms, so that a collector pause costs an innocent endpoint little. Cost: a node reads at most 16 MB/s, or
+200,000 verdicts/s, from one endpoint.
+
+The first attempt had only the fixed charge. On a host where the thread got a tenth of a core, that charge drained during the read, and payments of the other bank still expired in three of four runs.
 
 ## Tests
 
-`ApprovalPosterTest.limitsTheRateAtWhichOneEndpointsResponsesAreRead`.
+`ApprovalPosterTest.limitsTheRateAtWhichOneEndpointsResponsesAreRead` and `ReadPacerTest`.
