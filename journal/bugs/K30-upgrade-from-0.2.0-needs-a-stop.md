@@ -12,6 +12,7 @@ transport and a second set of encoders, which was not attempted. From 0.3.0 on, 
 checks with that release's binaries.
 
 Two earlier upgrades [stalled for 17 and 10 s](../compatibility-fixtures.md#upgrades-from-the-released-binaries), within the promised 30 s.
-Their logs were not kept, so their cause is still unknown.
+Their logs were not kept, so their cause is still unknown. With all five nodes and the client on four cores of a busy host, the four upgrades of
+`ReleasedBinariesTest` stopped transfers for 16 to 22 s.
 
 **Test.** `PeerTransportTest.acceptsProtocolVersion2`, which is expected to fail.
