@@ -297,6 +297,24 @@ class PayeeApprovalTest {
                 .containsExactly(id + " CREDIT_NOTICE");
     }
 
+    @Test
+    void namesAHintedPayeesParticipantOnlyOnceItIsAsked() {
+        setUrls("sender", URL, null);
+        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        Response.Transfer unfunded = cluster.runSaga(
+                createRequest("unfunded", PAYEE, 9_000_000, false).withPayeeHint(hint));
+        Response.Transfer declined =
+                cluster.runSaga(createRequest("declined", PAYEE, 1, false).withPayeeHint(hint));
+        Response.Transfer approving =
+                cluster.runSaga(createRequest("approved", PAYEE, 1, false).withPayeeHint(hint));
+
+        assertThat(List.of(unfunded, approving, cluster.runSaga(new SubmitVerdict(declined.id(), false, 1))))
+                .extracting(Response.Transfer::payeeParticipantId)
+                .containsOnly(Response.Transfer.UNKNOWN_PARTICIPANT);
+        assertThat(cluster.runSaga(new SubmitVerdict(approving.id(), true, 1)).payeeParticipantId())
+                .isEqualTo(receiver.participantId());
+    }
+
     private void exceedNoticeByteLimit() {
         var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
         cluster.applyEntry(0, replica -> {

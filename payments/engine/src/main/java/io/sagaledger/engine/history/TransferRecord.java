@@ -303,7 +303,7 @@ public class TransferRecord {
                 getPayer(),
                 getPayee(),
                 getPayerParticipantId(),
-                getPayeeParticipantId(),
+                hasOnlyPayeeHint(decoded) ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId(),
                 getAmount(),
                 getFee(),
                 getCurrency(),
@@ -316,6 +316,20 @@ public class TransferRecord {
                 listSteps(),
                 decoded.attributes(),
                 isApprovalRequested(ApprovalRole.PAYEE));
+    }
+
+    /** Returns whether this is a transfer that has not reached its payee, so that at most a gateway's hint names the payee's participant. */
+    private boolean hasOnlyPayeeHint(SagaDetails decoded) {
+        if (getKind() != TransferKind.TRANSFER
+                || hasStep(Step.Name.CREDIT)
+                || isApprovalRequested(ApprovalRole.PAYEE)
+                || decoded.attributes().group() != null) {
+            return false;
+        }
+        return switch (getReason()) {
+            case PAYEE_CLOSED, PAYEE_SUSPENDED, PAYEE_DECLINED, CURRENCY_MISMATCH -> false;
+            case null, default -> true;
+        };
     }
 
     private int getStampNumber(Step.Name name) {
