@@ -32,6 +32,8 @@ final class DegradationDetector {
     private static final long BACKOFF_RESET_NANOS = 60_000 * Timeouts.MILLISECOND_NANOS;
 
     private final NodeTime time;
+    private final RecurringDelay recurringDelay;
+    private long tickNanos;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
     private long normalQualityNanos;
     private long peerBacklogNanos;
@@ -44,9 +46,14 @@ final class DegradationDetector {
 
     DegradationDetector(NodeTime time) {
         this.time = time;
+        recurringDelay = new RecurringDelay(time);
+        tickNanos = time.getNanos();
     }
 
     void onTick(Collection<ConsensusLink> links, Collection<RaftReplica> replicas, TransportStatus transport) {
+        // A pause of the whole process delays entries too, but before their delivery, where the apply lag starts.
+        recurringDelay.recordDelay((time.getNanos() - tickNanos) / Timeouts.MILLISECOND_NANOS);
+        tickNanos = time.getNanos();
         // The contact as of the previous tick reveals a pause too, although frames have arrived since it ended.
         if (time.hasElapsed(contactNanos, Timeouts.FAILURE_NANOS)) {
             // An outage that outlasts the backoff is no cycle, and delays nothing.
@@ -69,7 +76,9 @@ final class DegradationDetector {
                 .filter(ConsensusLink::isConnected)
                 .map(ConsensusLink::getMonitor)
                 .toList();
-        updateQuality(connected, transport.hasUnrepairedLoss(), measureApplyLagMillis(replicas));
+        int applyLagMillis = measureApplyLagMillis(replicas);
+        recurringDelay.recordDelay(applyLagMillis);
+        updateQuality(connected, transport.hasUnrepairedLoss(), Math.max(applyLagMillis, recurringDelay.getMillis()));
         if (!connected.isEmpty()
                 && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
             peerBacklogNanos = time.getNanos();

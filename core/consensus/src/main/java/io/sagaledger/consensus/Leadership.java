@@ -184,6 +184,9 @@ final class Leadership {
 
     boolean hasFailed(Health health) {
         boolean unfit = !health.canLead() || node.time.hasElapsed(bestSuitedNanos, HANDOVER_TIMEOUT_NANOS);
-        return lease.hasLostQuorum() || (unfit && !isTransferring());
+        // A leader whose pauses outlast each transfer would start the next one indefinitely, and never have its lease.
+        return lease.hasLostQuorum()
+                || (unfit && !isTransferring())
+                || node.time.hasElapsed(bestSuitedNanos, 2 * HANDOVER_TIMEOUT_NANOS);
     }
 }
