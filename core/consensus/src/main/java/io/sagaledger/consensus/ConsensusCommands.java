@@ -20,6 +20,9 @@ public interface ConsensusCommands {
     /** Reports that the requested snapshot was not installed and that the state machine is unchanged. */
     void onSnapshotFailed(int group);
 
+    /** Reports whether failed reads or a backlog of writes would make this replica refuse work as the leader. */
+    void setStorageFault(int group, boolean faulty);
+
     /** Reports that entries up to {@code index} are applied. Delivery pauses while too many bytes are unapplied. */
     void onApplied(int group, long index);
 }

@@ -446,6 +446,11 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     @Override
+    public void setStorageFault(int group, boolean faulty) {
+        runIfHosted(group, replica -> replica.getState().setStorageFault(faulty));
+    }
+
+    @Override
     public void onApplied(int group, long index) {
         runIfHosted(group, replica -> replica.onApplied(index));
     }

@@ -17,7 +17,10 @@ public enum Health implements Coded {
     DRAINED(4, OwnershipPolicy.TRANSFER, true, true, true),
     /** The log output blocks, so the node's messages are lost. */
     LOG_STALLED(10, OwnershipPolicy.TRANSFER, true, true, true),
-    /** A thread that reads or writes history or checkpoints is blocked. All nodes on one slow volume can have that, so they serve. */
+    /**
+     * A thread that reads or writes history or checkpoints is blocked, or {@link StorageFaultDetector} has confirmed a fault. All nodes on one
+     * slow volume can have that, so they serve.
+     */
     STORAGE_STALLED(11, OwnershipPolicy.TRANSFER, true, true, true),
     /** See {@link DegradationDetector}. */
     DEGRADED(5, OwnershipPolicy.TRANSFER, true, true, true),

@@ -23,6 +23,7 @@ final class RaftState {
     private long voteWalPosition;
     private long diskStateWalPosition;
     private boolean drained;
+    private boolean storageFault;
 
     RaftState(NodeContext node, HardState stored, CommitRecord commitRecord, RaftLog log) {
         this.node = node;
@@ -114,6 +115,14 @@ final class RaftState {
 
     boolean isDrained() {
         return drained;
+    }
+
+    void setStorageFault(boolean storageFault) {
+        this.storageFault = storageFault;
+    }
+
+    boolean hasStorageFault() {
+        return storageFault;
     }
 
     boolean isRecovering() {

@@ -17,6 +17,7 @@ final class ReplicaMonitor {
     private final FollowerLease followerLease;
     private final EntryDelivery delivery;
     private final AppendReceiver receiver;
+    private final StorageFaultDetector storageFaults;
 
     private Health health = Health.ISOLATED;
     private long leaderContactNanos;
@@ -29,6 +30,7 @@ final class ReplicaMonitor {
         this.followerLease = followerLease;
         this.delivery = delivery;
         this.receiver = receiver;
+        storageFaults = new StorageFaultDetector(state);
     }
 
     Health updateHealth() {
@@ -44,7 +46,8 @@ final class ReplicaMonitor {
         }
         Health replicaHealth = computeReplicaHealth(lagMillis);
         hasBeenCurrent |= replicaHealth == Health.HEALTHY;
-        health = Health.selectWorse(state.node.getHealth(), replicaHealth);
+        health = Health.selectWorse(
+                Health.selectWorse(state.node.getHealth(), storageFaults.updateHealth()), replicaHealth);
         return health;
     }
 

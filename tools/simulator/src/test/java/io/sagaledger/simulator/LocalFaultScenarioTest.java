@@ -3,16 +3,24 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.simulator.cluster.NodeProcess;
+import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Faults that leave a node connected. The payer's shard is on node 1 of each site and the payee's on node 2. Site 1 leads both. */
 class LocalFaultScenarioTest {
@@ -22,6 +30,10 @@ class LocalFaultScenarioTest {
 
     @AfterEach
     void checkHistory() {
+        scenario.cluster.getNodes().stream()
+                .map(SimulatedNode::findProcess)
+                .filter(Objects::nonNull)
+                .forEach(process -> process.getLogMemory().recordUsage(0));
         scenario.close();
     }
 
@@ -39,6 +51,44 @@ class LocalFaultScenarioTest {
         Operation laterRead = submitRead();
         scenario.runFor(SECOND);
         assertThat(laterRead.getResponse()).isInstanceOf(Response.EntryPage.class);
+    }
+
+    @Test
+    void answersRetriesAtOtherSitesWhileTheOwnersReadsFail() {
+        CreateTransfer transfer = scenario.createTransfer(payer, payee, 1);
+        Response.Transfer original = scenario.executeTransfer("s3n1", transfer);
+        executeTransfers(200);
+        scenario.runFor(SECOND);
+        scenario.getNode("s1n1").getDisk().setReadsFail(true);
+
+        Operation retry = scenario.submitRequest("s3n1", transfer);
+        scenario.runFor(4 * SECOND);
+
+        assertThat(retry.getResponse()).isEqualTo(original);
+        assertThat(scenario.getStatus("s1n1", 0).ownerSite()).isPositive();
+    }
+
+    @Test
+    void refusesNoTransferOfOtherSitesWhileTheOwnersLogMemoryIsFull() {
+        fillLogMemory("s1n1");
+
+        List<Response> responses = sendTransfers(6 * SECOND);
+
+        assertThat(responses).hasOnlyElementsOfType(Response.Transfer.class);
+        assertThat(scenario.getStatus("s1n1", 0).ownerSite()).isPositive();
+    }
+
+    @Test
+    void keepsTheOwnerAndRefusesTransfersWhileTheLogMemoryOfAllSitesIsFull() {
+        long epoch = scenario.getStatus("s3n1", 0).epoch();
+        fillLogMemory("s1n1");
+        scenario.runFor(SECOND / 2);
+        Stream.of("s2n1", "s3n1", "s4n1", "s5n1").forEach(this::fillLogMemory);
+
+        List<Response> responses = sendTransfers(6 * SECOND);
+
+        assertThat(responses.getLast()).extracting("code").isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(scenario.getStatus("s3n1", 0).epoch()).isEqualTo(epoch);
     }
 
     @Test
@@ -68,6 +118,46 @@ class LocalFaultScenarioTest {
         scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
 
         assertThat(responses).hasOnlyElementsOfType(Response.Transfer.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = MultipleFailuresError.class)
+    void keepsRunningWhenAnotherProcessTakesTheLastByteOfItsVolume() {
+        NodeProcess process = scenario.getNode("s4n1").findProcess();
+        scenario.getNode("s4n1").getDisk().setFull(true);
+
+        executeTransfers(200);
+        boolean alive = process.isAlive();
+
+        assertAll(() -> assertThat(alive).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "K24", withExceptions = MultipleFailuresError.class)
+    void refusesNoTransferWhileOneDiskIsFullAndAnotherSiteIsAway() {
+        scenario.getNode("s4n1").setFreeHistoryBytes(0);
+        scenario.getNode("s5n1").crashProcess();
+
+        List<Response> responses = sendTransfers(5 * SECOND);
+        scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+
+        assertAll(() -> assertThat(responses).hasOnlyElementsOfType(Response.Transfer.class));
+    }
+
+    private void executeTransfers(int count) {
+        scenario.client.executeAll(
+                scenario.getNode("s3n1"),
+                Stream.generate(() -> scenario.createTransfer(payer, payee, 1))
+                        .limit(count)
+                        .toList(),
+                Response.Transfer.class);
+    }
+
+    /** Has the effect of a disk that is too slow for the checkpoints, until the test ends. */
+    private void fillLogMemory(String node) {
+        NodeProcess process = scenario.getNode(node).findProcess();
+        process.getWriteThreads().suspendTasks();
+        process.getLogMemory().recordUsage(2 * ShardCapacity.UNLIMITED_BYTES);
     }
 
     private Operation submitRead() {

@@ -23,6 +23,7 @@ final class KeyDeduplicator {
     private final OwnerPorts ports;
     private final EntryBuilder entry;
     private final Predicate<ForwardedWrite> isFenced;
+    private final Runnable onLookupFailed;
     private final LongPredicate historyFilter;
     private final ReservedHashes reservedHashes = new ReservedHashes();
     private final LongArrayDeque hashesInLogOrder = new LongArrayDeque();
@@ -42,7 +43,8 @@ final class KeyDeduplicator {
         }
     }
 
-    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry, Predicate<ForwardedWrite> isFenced) {
+    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry, Predicate<ForwardedWrite> isFenced, Runnable onLookupFailed) {
+        this.onLookupFailed = onLookupFailed;
         this.isFenced = isFenced;
         this.ports = ports;
         this.entry = entry;
@@ -80,6 +82,7 @@ final class KeyDeduplicator {
                                 unknown.isUsed()::test,
                                 used -> onKeyChecked(forwarded, keyHash, used),
                                 () -> {
+                                    onLookupFailed.run();
                                     reservedHashes.remove(keyHash);
                                     ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
                                 },

@@ -46,6 +46,7 @@ final class Owner implements CallOwner {
 
     private final HostContext context;
     private final OwnerPorts ports;
+    private final StorageFaultReporter storageFaults;
     private final long epoch;
     private final long startNanos;
     private final EntryBuilder entry;
@@ -65,16 +66,17 @@ final class Owner implements CallOwner {
     private int proposedFeatureLevel;
     private boolean active = true;
 
-    Owner(HostContext context, OwnerPorts ports, long epoch) {
+    Owner(HostContext context, OwnerPorts ports, StorageFaultReporter storageFaults, long epoch) {
         this.context = context;
         this.ports = ports;
+        this.storageFaults = storageFaults;
         this.epoch = epoch;
         startNanos = context.getNowNanos();
         entry = new EntryBuilder(context.getProtocol());
         nextAcknowledgementNanosBySource =
                 new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
-        this.keys = new KeyDeduplicator(ports, entry, this::isFenced);
+        this.keys = new KeyDeduplicator(ports, entry, this::isFenced, storageFaults::recordFailedLookup);
         reconciliation = new ReconciliationGuard(ports);
         activateRequiredFeatureLevel();
     }
@@ -142,6 +144,11 @@ final class Owner implements CallOwner {
             ports.refuseWrite(forwarded, timedOut ? ForwardRefusal.DESTINATION_BLOCKED : ForwardRefusal.UNAVAILABLE);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
+        } else if (isStorageBehind(forwarded.write())) {
+            // The origin repeats an unavailable write, at the next owner if there is one.
+            ports.refuseWrite(
+                    forwarded,
+                    storageFaults.isHandoverExpected() ? ForwardRefusal.UNAVAILABLE : ForwardRefusal.OVERLOADED);
         } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
             keys.appendWriteOrRetry(forwarded, keyHash);
         } else if (!ports.hasCapacity(forwarded, 0)) {
@@ -169,15 +176,15 @@ final class Owner implements CallOwner {
 
     /** Finishing admitted work comes before admitting more. */
     private boolean hasCapacity(MachineRequest write) {
-        if (write.getWorkClass() == WorkClass.DECISION) {
-            return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
-        }
+        return unappliedBytes < (write.getWorkClass() == WorkClass.DECISION ? 2 : 1) * MAX_UNAPPLIED_BYTES;
+    }
+
+    private boolean isStorageBehind(MachineRequest write) {
         boolean logFull = write.getWorkClass() == WorkClass.NEW_WRITE
                 && context.getEnvironment().getCapacity().getLogMemory().isFull()
                 && (unappliedBytes >= MAX_ENTRY_BYTES || ports.replica().isAwaitingCheckpoint());
-        return !logFull
-                && unappliedBytes < MAX_UNAPPLIED_BYTES
-                && !ports.store().isBacklogged();
+        return logFull
+                || (write.getWorkClass() != WorkClass.DECISION && ports.store().isBacklogged());
     }
 
     /** Returns false if the next entry is full. */

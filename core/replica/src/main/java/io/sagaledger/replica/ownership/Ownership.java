@@ -25,12 +25,14 @@ public final class Ownership {
     private final HostContext context;
     private final OwnerPorts ports;
     private final EndpointScheduler endpoints;
+    private final StorageFaultReporter storageFaults;
     private @Nullable Owner owner;
 
     public Ownership(HostContext context, OwnerPorts ports, EndpointScheduler endpoints) {
         this.context = context;
         this.ports = ports;
         this.endpoints = endpoints;
+        storageFaults = new StorageFaultReporter(context, ports);
     }
 
     public boolean isOwner() {
@@ -84,6 +86,7 @@ public final class Ownership {
     }
 
     public void onTick() {
+        storageFaults.onTick();
         if (owner != null) {
             owner.onTick();
         }
@@ -121,7 +124,7 @@ public final class Ownership {
         if (status.leaderNode() != context.getConfig().node() || status.term() != epoch) {
             removeOwner();
         } else if (owner == null) {
-            owner = new Owner(context, ports, epoch);
+            owner = new Owner(context, ports, storageFaults, epoch);
             ports.sender().onOwnershipStarted();
             ports.receiver().resetProposals();
             endpoints.resumeCalls(owner, ports.getMachine().listEndpointCalls());

@@ -32,6 +32,11 @@ public record QueuedConsensusCommands(Mailbox<ConsensusNode> mailbox) implements
     }
 
     @Override
+    public void setStorageFault(int group, boolean faulty) {
+        mailbox.postTask(consensus -> consensus.setStorageFault(group, faulty));
+    }
+
+    @Override
     public void onApplied(int group, long index) {
         mailbox.postTask(consensus -> consensus.onApplied(group, index));
     }

@@ -9,6 +9,7 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.ConsensusPorts;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.consensus.LogMemory;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.engine.runtime.PaymentProtocol;
@@ -124,6 +125,11 @@ public final class NodeProcess {
 
     public TaskGroup getWriteThreads() {
         return writeThreads;
+    }
+
+    /** Returns the log memory that the workers see. The simulator records no usage in it. */
+    public LogMemory getLogMemory() {
+        return capacity.getLogMemory();
     }
 
     public TaskGroup getWalThread() {

@@ -38,6 +38,11 @@ record QueuedConsensusCommands(ConsensusNode consensus, EventLoop loop, Trace tr
     }
 
     @Override
+    public void setStorageFault(int group, boolean faulty) {
+        loop.execute(() -> consensus.setStorageFault(group, faulty));
+    }
+
+    @Override
     public void onApplied(int group, long index) {
         loop.execute(() -> consensus.onApplied(group, index));
     }

@@ -26,6 +26,7 @@ public final class SimulatedDisk {
     private final SplittableRandom random;
     private DirectoryInode root = new DirectoryInode();
     private boolean full;
+    private boolean readsFail;
     private boolean nextSyncFails;
     private int operationsUntilTrigger;
     private @Nullable Runnable trigger;
@@ -73,6 +74,10 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
+    public void setReadsFail(boolean readsFail) {
+        this.readsFail = readsFail;
+    }
+
     public void failNextSync() {
         nextSyncFails = true;
     }
@@ -85,6 +90,7 @@ public final class SimulatedDisk {
 
     public void clearFaults() {
         full = false;
+        readsFail = false;
         nextSyncFails = false;
         trigger = null;
     }
@@ -100,6 +106,12 @@ public final class SimulatedDisk {
     void checkFreeSpace() throws IOException {
         if (full) {
             throw new InjectedIoException("No space left on device");
+        }
+    }
+
+    void checkReadable() throws IOException {
+        if (readsFail) {
+            throw new InjectedIoException("Input/output error");
         }
     }
 

@@ -137,6 +137,7 @@ final class SimulatedFileSystem implements StorageFileSystem {
 
         @Override
         public int read(long position, byte[] target, int offset, int length) throws IOException {
+            disk.checkReadable();
             return getOpenInode().read(position, target, offset, length);
         }
 

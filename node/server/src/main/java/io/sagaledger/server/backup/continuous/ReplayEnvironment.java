@@ -58,5 +58,8 @@ final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
     public void onSnapshotFailed(int group) {}
 
     @Override
+    public void setStorageFault(int group, boolean faulty) {}
+
+    @Override
     public void onApplied(int group, long index) {}
 }
