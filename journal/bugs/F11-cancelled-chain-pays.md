@@ -15,4 +15,9 @@ The cost: `cancel` returns false after a harmless function such as a getter has 
 
 ## Test
 
-The last three tests of `CancellationTest`.
+The two `cancelReturnsFalseWhile` tests of `CancellationTest`, and `lateCancellationPreventsTheNextOperationOfTheChain`.
+
+## Second attempt
+
+A model acting as an independent tester showed that the cancellation itself started the fallback payment of an `exceptionally` stage in the middle of a chain. Such stages are now cancelled first.
+`CancellationTest.cancellationStartsNoFallbackOfTheChainButRunsItsObserver` shows it.

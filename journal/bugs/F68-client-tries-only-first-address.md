@@ -14,3 +14,8 @@ The JDK does not let a library set the `Host` header, so it then has the address
 ## Test
 
 `LauncherIT.connectsToTheSecondAddressOfAHostName`.
+
+## Second attempt
+
+A model acting as an independent tester broke the first fix: after a restart of nginx, the client stayed at an address whose default virtual host answered 404, and sent it the token.
+The client now changes to an address only after a probe without the token has found a ready node there. `LauncherIT.sendsNoTokenToAnotherVirtualHostAtTheSecondAddress` shows it.

@@ -29,6 +29,7 @@ class LauncherIT {
     private static Path directory;
 
     private final List<String> batchBodies = new CopyOnWriteArrayList<>();
+    private volatile String readinessBody = "{\"status\":\"ok\"}\n";
     private HttpServer node;
 
     @BeforeAll
@@ -46,6 +47,7 @@ class LauncherIT {
                     """);
         });
         node.createContext("/v1/fees", exchange -> sendBody(exchange, "{\"fees\":[]}"));
+        node.createContext("/readyz", exchange -> sendBody(exchange, readinessBody));
         node.start();
     }
 
@@ -123,6 +125,19 @@ class LauncherIT {
                         + " --key k");
 
         assertThat(batchBodies).isNotEmpty();
+    }
+
+    @Test
+    void sendsNoTokenToAnotherVirtualHostAtTheSecondAddress() throws Exception {
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+        readinessBody = "<html>";
+
+        runShell(
+                1,
+                "URL=http://node.test:${URL##*:}; SAGALEDGER_JAVA_OPTIONS=-Djdk.net.hosts.file=hosts " + TRANSFER
+                        + " --key k --retry-timeout-s 3");
+
+        assertThat(batchBodies).isEmpty();
     }
 
     private String runShell(int expectedExitCode, String script) throws Exception {

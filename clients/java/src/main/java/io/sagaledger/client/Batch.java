@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to send operations to {@code POST /v1/batch}. They count as sent only when the HTTP client reads the body,
  * which it does once it is connected. Until then they can be cancelled.
  */
-final class Batch {
+final class Batch implements NodeConnection.BodyReader {
     /** Sends an operation again, after a delay in milliseconds. */
     private final ObjLongConsumer<Operation<?>> resend;
 
@@ -59,7 +59,7 @@ final class Batch {
         int failoverCount =
                 operations.stream().mapToInt(Operation::getFailoverCount).min().orElseThrow();
         try {
-            node.sendRequest(request, new Failover(failoverCount, exchange -> supersedeAttempts()), this::readResults);
+            node.sendRequest(request, new Failover(failoverCount, exchange -> supersedeAttempts()), this);
         } catch (SagaledgerException failure) {
             int operationCount = sealBody().size();
             for (int index = 0; index < operationCount; index++) {
@@ -141,8 +141,13 @@ final class Batch {
         return bytes;
     }
 
-    private void readResults(JsonParser parser) throws IOException {
+    @Override
+    public void onResponseHead() {
         upload.endAfter(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public void readBody(JsonParser parser) throws IOException {
         List<Operation<?>> sent = sealBody();
         while (parser.nextToken() == JsonToken.START_OBJECT) {
             readResult(parser, sent);

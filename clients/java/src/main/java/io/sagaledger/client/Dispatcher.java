@@ -1,10 +1,8 @@
 package io.sagaledger.client;
 
 import java.net.http.HttpRequest.BodyPublishers;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,8 +29,7 @@ final class Dispatcher implements AutoCloseable {
     private final OutstandingOperations outstanding;
     private final Set<EventReader> eventReaders = ConcurrentHashMap.newKeySet();
     private final List<Operation<?>> nextBatch = new ArrayList<>();
-    /** The operations that wait only for room in {@link #window}. */
-    private final Queue<Operation<?>> dueOperations = new ArrayDeque<>();
+    private final DueOperations dueOperations = new DueOperations();
 
     private final UploadWindow window = new UploadWindow();
 
@@ -135,7 +132,7 @@ final class Dispatcher implements AutoCloseable {
     }
 
     private synchronized void sealBatch() {
-        dueOperations.addAll(nextBatch);
+        nextBatch.forEach(dueOperations::add);
         nextBatch.clear();
         sendDueOperations();
     }

@@ -5,15 +5,19 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
-/** Cycles through the addresses of a node's host name, of which {@link HttpClient} uses only the first. Thread-safe. */
+/** Selects among the addresses of a node's host name, of which {@link HttpClient} uses only the first. Thread-safe. */
 final class NodeAddresses {
     /** {@code url} has the host name if {@code index} is 0, and otherwise the address with that index. */
     record Target(int index, URI url) {}
@@ -21,6 +25,8 @@ final class NodeAddresses {
     private final ClientConfig config;
     private final URI baseUrl;
     private final AtomicReference<Target> target;
+
+    private final AtomicBoolean searching = new AtomicBoolean();
 
     NodeAddresses(ClientConfig config, URI baseUrl) {
         this.config = config;
@@ -32,16 +38,23 @@ final class NodeAddresses {
         return Objects.requireNonNull(target.get());
     }
 
-    /** Returns whether the target has changed. Blocks on the lookup. */
+    /** Returns whether the target has changed. Blocks on the lookup and the probes. */
     boolean recordConnectFailure(Target failedTarget) {
-        Target next = findNextTarget(failedTarget);
-        return !next.equals(failedTarget) && target.compareAndSet(failedTarget, next);
+        if (!searching.compareAndSet(false, true)) {
+            return false;
+        }
+        try {
+            Target next = findNextTarget(failedTarget);
+            return !next.equals(failedTarget) && target.compareAndSet(failedTarget, next);
+        } finally {
+            searching.set(false);
+        }
     }
 
     /** With an address in the URL, the certificate is checked against the server name of these parameters. */
-    HttpClient.Builder createHttpClientBuilder() throws NoSuchAlgorithmException {
+    HttpClient.Builder createHttpClientBuilder(Target destination) throws NoSuchAlgorithmException {
         HttpClient.Builder builder = config.createHttpClientBuilder();
-        if (getTarget().index() > 0 && ApiUrls.usesTls(baseUrl)) {
+        if (destination.index() > 0 && ApiUrls.usesTls(baseUrl)) {
             SSLContext context = config.sslContext();
             SSLParameters parameters = (context == null ? SSLContext.getDefault() : context).getDefaultSSLParameters();
             parameters.setServerNames(List.of(new SNIHostName(baseUrl.getHost().replaceFirst("\\.$", ""))));
@@ -53,8 +66,7 @@ final class NodeAddresses {
     private Target findNextTarget(Target failedTarget) {
         try {
             InetAddress[] addresses = InetAddress.getAllByName(baseUrl.getHost());
-            int index = failedTarget.index() + 1;
-            if (index < addresses.length) {
+            for (int index = failedTarget.index() + 1; index < addresses.length; index++) {
                 URI origin = new URI(
                         baseUrl.getScheme(),
                         null,
@@ -63,11 +75,31 @@ final class NodeAddresses {
                         null,
                         null,
                         null);
-                return new Target(index, URI.create(origin + baseUrl.getRawPath()));
+                var candidate = new Target(index, URI.create(origin + baseUrl.getRawPath()));
+                if (isReadyNode(candidate)) {
+                    return candidate;
+                }
             }
             return new Target(0, baseUrl);
-        } catch (UnknownHostException | URISyntaxException exception) {
+        } catch (UnknownHostException | URISyntaxException | NoSuchAlgorithmException exception) {
             return new Target(0, baseUrl);
+        }
+    }
+
+    /** The {@code Host} header has the address, for which a proxy can select another virtual host. That one must not get the token. */
+    private boolean isReadyNode(Target candidate) throws NoSuchAlgorithmException {
+        HttpClient http = createHttpClientBuilder(candidate).build();
+        try {
+            return http.sendAsync(
+                            HttpRequest.newBuilder(ApiUrls.appendPath(candidate.url(), "/readyz"))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofString())
+                    .orTimeout(NodeConnection.PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .handle((response, failure) ->
+                            failure == null && response.body().strip().equals("{\"status\":\"ok\"}"))
+                    .join();
+        } finally {
+            http.shutdownNow();
         }
     }
 }

@@ -34,7 +34,7 @@ final class NodeConnection implements AutoCloseable {
     private static final int MAX_DISCARDED_BYTES = 256 * 1024;
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+    static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
     /** Exceeds the longest time for which a node waits for a saga. */
     private static final long IDLE_TIMEOUT_MILLIS = 75_000;
     /** After a failover, a late response can still show that the first attempt had no effect. */
@@ -45,6 +45,9 @@ final class NodeConnection implements AutoCloseable {
     @FunctionalInterface
     interface BodyReader {
         void readBody(JsonParser parser) throws IOException;
+
+        /** Runs before {@link #readBody}, which waits for the first bytes of the body. */
+        default void onResponseHead() {}
     }
 
     private final ClientConfig config;
@@ -92,6 +95,7 @@ final class NodeConnection implements AutoCloseable {
         try {
             HttpResponse<InputStream> response =
                     exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            reader.onResponseHead();
             try (InputStream body = exchange.monitorBody(response.body())) {
                 if (response.statusCode() != 200) {
                     throw readProblem(response.statusCode(), body);
@@ -149,7 +153,7 @@ final class NodeConnection implements AutoCloseable {
     private synchronized HttpClient createHttpClient() {
         try {
             HttpClient http = addresses
-                    .createHttpClientBuilder()
+                    .createHttpClientBuilder(addresses.getTarget())
                     .connectTimeout(CONNECT_TIMEOUT)
                     .build();
             httpClients.add(http);
@@ -174,11 +178,13 @@ final class NodeConnection implements AutoCloseable {
     }
 
     private void tryNextAddress(NodeAddresses.Target failedTarget) {
-        if (addresses.recordConnectFailure(failedTarget)) {
-            synchronized (this) {
-                currentHttpClient = null;
+        Thread.startVirtualThread(() -> {
+            if (addresses.recordConnectFailure(failedTarget)) {
+                synchronized (this) {
+                    currentHttpClient = null;
+                }
             }
-        }
+        });
     }
 
     private static SagaledgerException readProblem(int status, InputStream body) throws IOException {

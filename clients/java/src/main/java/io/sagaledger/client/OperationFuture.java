@@ -3,6 +3,7 @@ package io.sagaledger.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -70,6 +71,41 @@ class OperationFuture<T> extends CompletableFuture<T> {
             Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
         var composition = new ComposedWork<Throwable, T>(work, function);
         return replaceWork(super.exceptionallyComposeAsync(composition, executor), composition);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> function) {
+        return markRecovery(super.exceptionally(function));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> function) {
+        return exceptionallyAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> function, Executor executor) {
+        return markRecovery(super.exceptionallyAsync(function, executor));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> function) {
+        return markRecovery(super.handle(function));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> function) {
+        return handleAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
+        return markRecovery(super.handleAsync(function, executor));
+    }
+
+    private <U> CompletableFuture<U> markRecovery(CompletableFuture<U> newStage) {
+        return replaceWork(newStage, new RecoveryWork(work, newStage));
     }
 
     private static <U> CompletableFuture<U> replaceWork(CompletableFuture<U> newStage, CancellableWork work) {

@@ -144,6 +144,27 @@ class CancellationTest {
         }
     }
 
+    @Test
+    void cancellationStartsNoFallbackOfTheChainButRunsItsObserver() throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var client = node.createClient()) {
+            List<String> calls = new ArrayList<>();
+            var chain = client.getAccount(1)
+                    .whenComplete((account, failure) -> calls.add("observer"))
+                    .exceptionally(failure -> {
+                        calls.add("exceptionally");
+                        return null;
+                    })
+                    .handle((account, failure) -> calls.add("handle"))
+                    .thenApply(added -> added);
+
+            assertThat(chain.cancel(true)).isTrue();
+
+            assertThat(calls).containsExactly("observer");
+        }
+    }
+
     private static MockNode createDelayedNode(CountDownLatch answer, MockNode.Response response) throws IOException {
         return new MockNode(request -> {
             answer.await();

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FailoverTest {
     private static final NewTransfer TRANSFER = new NewTransfer("key", 1, 2, 500);
+    private static final String NOTE = "x".repeat(2_000);
     private static final MockNode.Response NO_QUORUM = new MockNode.Response(503, "{\"code\":\"no_quorum\"}");
 
     @Test
@@ -98,20 +99,57 @@ class FailoverTest {
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void doesNotMultiplyAPayrollOnASlowUplink() throws Exception {
         int transferCount = 3_000;
-        String note = "x".repeat(2_000);
         try (var node = new MockNode(request -> MockNode.COMPLETED);
                 var firewall = new Firewall(node.getPort());
                 var client = createClient(firewall.getUrl())) {
             firewall.limitUplink(1_250_000);
 
-            IntStream.range(0, transferCount)
-                    .mapToObj(index -> client.createTransfer(
-                            new NewTransfer("key" + index, 1, 2, 1).withMetadata(Map.of("note", note))))
-                    .toList()
-                    .forEach(CompletableFuture::join);
+            submitPayroll(client, transferCount).forEach(CompletableFuture::join);
 
-            assertThat(firewall.getUploadedBytes()).isLessThan(3L * transferCount * note.length() / 2);
+            assertThat(firewall.getUploadedBytes()).isLessThan(3L * transferCount * NOTE.length() / 2);
         }
+    }
+
+    @Test
+    void keepsUploadingWhileEarlierBatchesAwaitTheirResults() throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var firewall = new Firewall(node.getPort());
+                var client = createClient(firewall.getUrl())) {
+            // A parser returns only after four bytes of the body, which then take 2 s.
+            node.setKeepAliveMillis(500);
+
+            submitPayroll(client, 3_000);
+
+            long deadlineNanos = System.nanoTime() + 15_000_000_000L;
+            while (firewall.getUploadedBytes() < 3_000L * NOTE.length() && System.nanoTime() < deadlineNanos) {
+                Thread.sleep(10);
+            }
+            assertThat(firewall.getUploadedBytes()).isGreaterThanOrEqualTo(3_000L * NOTE.length());
+            answer.countDown();
+        }
+    }
+
+    @Test
+    void sendsAReadAheadOfAQueuedPayroll() throws Exception {
+        try (var node = new MockNode(request -> MockNode.COMPLETED);
+                var firewall = new Firewall(node.getPort());
+                var client = createClient(firewall.getUrl())) {
+            firewall.limitUplink(1_250_000);
+            List<CompletableFuture<Transfer>> payroll = submitPayroll(client, 5_000);
+
+            client.getAccount(1).join();
+
+            assertThat(payroll.stream().filter(CompletableFuture::isDone).count())
+                    .isLessThan(2_500);
+        }
+    }
+
+    private static List<CompletableFuture<Transfer>> submitPayroll(SagaledgerClient client, int transferCount) {
+        return IntStream.range(0, transferCount)
+                .mapToObj(index -> client.createTransfer(
+                        new NewTransfer("key" + index, 1, 2, 1).withMetadata(Map.of("note", NOTE))))
+                .toList();
     }
 
     @ParameterizedTest

@@ -39,6 +39,7 @@ public final class MockNode implements AutoCloseable {
     private final HttpServer server;
     private final Handler handler;
     private volatile boolean ready = true;
+    private volatile long keepAliveMillis = 100;
 
     public MockNode(Handler handler) throws IOException {
         this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
@@ -62,6 +63,10 @@ public final class MockNode implements AutoCloseable {
 
     public BlockingQueue<Request> getRequests() {
         return requests;
+    }
+
+    void setKeepAliveMillis(long intervalMillis) {
+        keepAliveMillis = intervalMillis;
     }
 
     void setReady(boolean ready) {
@@ -110,6 +115,7 @@ public final class MockNode implements AutoCloseable {
 
     private void streamBatch(HttpExchange exchange, String body) throws IOException, InterruptedException {
         exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().flush();
         var finished = new CountDownLatch(1);
         var unused = executor.submit(() -> {
             sendKeepAliveLines(exchange, finished);
@@ -124,7 +130,7 @@ public final class MockNode implements AutoCloseable {
 
     private void sendKeepAliveLines(HttpExchange exchange, CountDownLatch finished)
             throws IOException, InterruptedException {
-        while (!finished.await(100, TimeUnit.MILLISECONDS)) {
+        while (!finished.await(keepAliveMillis, TimeUnit.MILLISECONDS)) {
             sendText(exchange, "\n");
         }
     }
