@@ -23,3 +23,8 @@ Cost: one confirmed read per idle shard and stream every 2.5 s. Confirming every
 
 `EventStreamTest.deliversTheEventsOfAShardWhoseLocalReplicaIsCutOff`, `EventStreamTest.endsIfAShardAnswersOnlyLocalReads` and
 `ReadScenarioTest.waitsForAGroupAtAnotherSiteIfTheNeighbourNodeIsCutOff`.
+
+## Second attempt
+
+A model acting as an independent tester found a regression: with 17 streams, each may read one page at a time, and the confirmed reads of 60 idle shards took those turns, so a busy shard got 64 events/s.
+Such a read now asks for one transfer and takes no turn. `EventStreamTest.deliversEventsWhileTheConfirmationsOfIdleShardsAreSlow` shows it.

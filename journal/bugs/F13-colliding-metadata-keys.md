@@ -16,3 +16,9 @@ A limit per line was rejected: after an outage it would leave a backlog of 65,53
 ## Test
 
 `ApiJsonTest`, `ApprovalEndpointTest.answersRequestWhoseMetadataKeysCollideInJacksonsSymbolTable` and `EndpointQueueTest.deliversOtherCallsWhileTheEndpointRefusesEveryPostWithOneCall`.
+
+## Second attempt
+
+A model acting as an independent tester broke the first fix of the queue: valid calls that had shared one post with a refused line waited behind twenty older refused lines, 2 s each, and expired.
+Calls with fewer failures now go first, and wait for their own backoff. The cost is up to eight attempts per second and worker at a dead endpoint while new calls arrive.
+`EndpointQueueTest.deliversCallsThatShareAPostWithARefusedOneAheadOfOlderRefusedCalls` shows it.

@@ -103,6 +103,31 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     @Test
+    void deliversEventsWhileTheConfirmationsOfIdleShardsAreSlow() throws Exception {
+        // With this many streams, each reads one page at a time.
+        List<DuplexClient> streams = new ArrayList<>();
+        for (int index = 0; index < 17; index++) {
+            streams.add(openEvents(FakeBackend.OPERATOR_TOKEN, ""));
+            streams.getLast().readLine();
+        }
+        backend.deferredRequests =
+                request -> request instanceof ListEvents read && read.shard() != 0 && read.confirmed();
+        while (backend.deferredResponses.size() < streams.size()) {
+            Thread.sleep(10);
+        }
+
+        addEvent(0, "key");
+
+        for (DuplexClient stream : streams) {
+            // Without the event, a cursor follows after 10 s.
+            JsonNode line = stream.readLine();
+            assertThat((line.has("cursor") ? stream.readLine() : line).has("transfer"))
+                    .isTrue();
+        }
+        backend.deferredRequests = _ -> false;
+    }
+
+    @Test
     void endsIfAShardAnswersOnlyLocalReads() throws Exception {
         DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
         stream.readLine();

@@ -26,6 +26,9 @@ final class EndpointQueue {
     private static final int MAX_OPEN_POSTS = 2 * MAX_RECENT_POSTS;
     private static final long MIN_BACKOFF_NANOS = 50_000_000;
     private static final long MAX_BACKOFF_NANOS = 2_000_000_000;
+    /** The failures may be those of other calls, so a call's own backoff starts here and doubles with each of its failures. */
+    private static final long INITIAL_CALL_BACKOFF_NANOS = 125_000_000;
+
     private static final int MIN_PURGE_SIZE = 4096;
 
     private static final class Post {
@@ -41,13 +44,16 @@ final class EndpointQueue {
     private final HostContext context;
     private final int participantId;
     private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
-    private final ArrayDeque<ScheduledCall> resumedCalls = new ArrayDeque<>();
+    private final ResumedCalls resumedCalls = new ResumedCalls();
     /** The open posts that are not overdue, oldest first. */
     private final ArrayDeque<Post> recentPosts = new ArrayDeque<>();
 
     private int openPostCount;
     private long nextPostNanos = Long.MIN_VALUE;
-    private long backoffNanos = MIN_BACKOFF_NANOS;
+    /** 0 after a success. */
+    private long backoffNanos;
+
+    private long lastFailureNanos = Long.MIN_VALUE;
     private int purgeSize = MIN_PURGE_SIZE;
     /**
      * An endpoint may refuse every post that has a certain call. After a failure, resumed calls are therefore posted apart from new
@@ -80,7 +86,7 @@ final class EndpointQueue {
         // Behind a dead endpoint the queues stay within twice the number of pending calls.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ScheduledCall::isObsolete);
-            resumedCalls.removeIf(ScheduledCall::isObsolete);
+            resumedCalls.removeObsoleteCalls();
             purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
         }
         if (getQueuedCount() == 0 || recentPosts.size() >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS) {
@@ -92,7 +98,7 @@ final class EndpointQueue {
             boolean separating = resumedCallLimit < MAX_NEW_CALLS_PER_POST;
             int resumedBytes = separating && !lastPostHadNewCalls && !newCalls.isEmpty()
                     ? 0
-                    : takeCalls(resumedCalls, Math.min(maxResumedCalls, resumedCallLimit), MAX_POST_BYTES / 2, calls);
+                    : takeResumedCalls(Math.min(maxResumedCalls, resumedCallLimit), calls);
             lastPostHadNewCalls = !separating || calls.isEmpty();
             if (lastPostHadNewCalls) {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
@@ -116,7 +122,25 @@ final class EndpointQueue {
     }
 
     private long getPostDueNanos() {
-        return getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
+        long dueNanos =
+                getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
+        if (backoffNanos == 0) {
+            return dueNanos;
+        }
+        int failureCount = newCalls.isEmpty() ? resumedCalls.getMinFailureCount() : 0;
+        return Math.max(
+                dueNanos, lastFailureNanos + Math.min(backoffNanos, INITIAL_CALL_BACKOFF_NANOS << failureCount));
+    }
+
+    /** Takes calls of one failure count, and returns their bytes. */
+    private int takeResumedCalls(int maxCount, List<ScheduledCall> calls) {
+        for (ArrayDeque<ScheduledCall> queue : resumedCalls.getQueues()) {
+            int byteCount = takeCalls(queue, maxCount, MAX_POST_BYTES / 2, calls);
+            if (!calls.isEmpty()) {
+                return byteCount;
+            }
+        }
+        return 0;
     }
 
     private int getQueuedCount() {
@@ -169,19 +193,20 @@ final class EndpointQueue {
     }
 
     private void onResponse(Post post, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
-        backoffNanos = MIN_BACKOFF_NANOS;
+        backoffNanos = 0;
         resumedCallLimit =
                 resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());
         endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
     }
 
     private void onFailure(Post post) {
+        post.calls.replaceAll(call -> call.withFailure(post.calls.size() == 1));
         endPost(post, _ -> false);
         resumedCallLimit = Math.max(1, post.calls.size() / 2);
         // Concurrent posts that fail together count as one failure.
-        if (nextPostNanos <= context.getNowNanos() + POST_INTERVAL_NANOS) {
-            nextPostNanos = context.getNowNanos() + backoffNanos;
-            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        if (post.overdueNanos - EndpointBatch.REPEAT_DELAY_NANOS > lastFailureNanos || backoffNanos == 0) {
+            lastFailureNanos = context.getNowNanos();
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         }
     }
 }

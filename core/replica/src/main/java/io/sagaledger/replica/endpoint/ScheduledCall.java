@@ -7,14 +7,26 @@ import io.sagaledger.replica.machine.EndpointCall;
  * An endpoint call, and the owner under whose epoch the work on it began.
  *
  * @param duplicate whether an overdue post also has this call
+ * @param failureCount the weighted number of failed posts with this call, up to {@link #MAX_FAILURE_COUNT}
  */
-record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate) {
+record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int failureCount) {
+    static final int MAX_FAILURE_COUNT = 30;
+
     ScheduledCall(CallOwner owner, EndpointCall call) {
-        this(owner, call, false);
+        this(owner, call, false, 0);
     }
 
     ScheduledCall withDuplicate(boolean isDuplicate) {
-        return new ScheduledCall(owner, call, isDuplicate);
+        return new ScheduledCall(owner, call, isDuplicate, failureCount);
+    }
+
+    /** A call that fails alone is probably the cause, so it counts for more failures than halving the largest post takes. */
+    ScheduledCall withFailure(boolean wasAlone) {
+        return new ScheduledCall(
+                owner,
+                call,
+                duplicate,
+                Math.min(failureCount + (wasAlone ? MAX_FAILURE_COUNT / 2 : 1), MAX_FAILURE_COUNT));
     }
 
     EndpointBatch.Line createLine() {

@@ -120,22 +120,45 @@ class EndpointQueueTest {
     void deliversOtherCallsWhileTheEndpointRefusesEveryPostWithOneCall() {
         List<EndpointCall> otherCalls = new ArrayList<>();
         List<EndpointCall> deliveredCalls = new ArrayList<>();
-        var refusedCall = new Call(1, -1);
-        scheduler.addNewCall(owner, refusedCall);
-        for (int millis = 0; millis < 30_000; millis++) {
-            // The first calls share a post with refusedCall.
-            if (millis < 20_000 && millis % 2_000 == 0) {
-                for (int index = 0; index < 20; index++) {
-                    otherCalls.add(new Call(1, millis + index));
-                    scheduler.addNewCall(owner, otherCalls.getLast());
-                }
+        scheduler.addNewCall(owner, new Call(1, -1));
+        // The first calls share a post with the refused one.
+        for (int round = 0; round < 10; round++) {
+            for (int index = 0; index < 20; index++) {
+                otherCalls.add(new Call(1, otherCalls.size()));
+                scheduler.addNewCall(owner, otherCalls.getLast());
             }
+            deliveredCalls.addAll(serveRefusingNegativeNumbers(2_000));
+        }
+        deliveredCalls.addAll(serveRefusingNegativeNumbers(10_000));
+
+        assertThat(deliveredCalls).containsExactlyInAnyOrderElementsOf(otherCalls);
+    }
+
+    @Test
+    void deliversCallsThatShareAPostWithARefusedOneAheadOfOlderRefusedCalls() {
+        for (int number = -1; number >= -20; number--) {
+            scheduler.addNewCall(owner, new Call(1, number));
+        }
+        serveRefusingNegativeNumbers(60_000);
+
+        for (int number = 0; number < 10; number++) {
+            scheduler.addNewCall(owner, new Call(1, number));
+        }
+        scheduler.addNewCall(owner, new Call(1, -21));
+
+        assertThat(serveRefusingNegativeNumbers(5_000)).hasSize(10);
+    }
+
+    /** Returns the delivered calls. */
+    private List<EndpointCall> serveRefusingNegativeNumbers(int durationMillis) {
+        List<EndpointCall> deliveredCalls = new ArrayList<>();
+        for (int millis = 0; millis < durationMillis; millis++) {
             advanceTime(1);
             for (Post post : posts) {
                 var calls = post.batch().lines().stream()
                         .map(EndpointBatch.Line::call)
                         .toList();
-                if (calls.contains(refusedCall)) {
+                if (calls.stream().anyMatch(call -> ((Call) call).number() < 0)) {
                     post.onFailure().run();
                 } else {
                     deliveredCalls.addAll(calls);
@@ -144,8 +167,7 @@ class EndpointQueueTest {
             }
             posts.clear();
         }
-
-        assertThat(deliveredCalls).containsExactlyInAnyOrderElementsOf(otherCalls);
+        return deliveredCalls;
     }
 
     @Test

@@ -33,6 +33,9 @@ final class EventStream implements ExchangeListener {
     /** A page as objects and as JSON. */
     private static final long PAGE_MEMORY_BYTES =
             3L * PAGE_TRANSFER_COUNT * ESTIMATED_LINE_BYTES + Response.EventPage.MAX_METADATA_BYTES;
+    /** A page of one transfer. */
+    private static final long PROBE_MEMORY_BYTES = 32 << 10;
+
     /** Reading further ahead of the client gains nothing. */
     private static final long MAX_UNSENT_BYTES = 1L << 20;
 
@@ -137,9 +140,9 @@ final class EventStream implements ExchangeListener {
         for (int count = 0; count < pollers.size(); count++) {
             ShardPoller poller = pollers.get((firstShard + count) % pollers.size());
             if (poller.isDue()) {
-                if (pendingPageCount >= queue.getMaxEventPageCount()
+                if ((!poller.isProbe() && pendingPageCount >= queue.getMaxEventPageCount())
                         || queue.checkBacklog(WorkClass.READ, poller.getSource()) != ParticipantQueue.Outcome.ADMITTED
-                        || !exchange.getMemory().getReservation().tryReserve(PAGE_MEMORY_BYTES)) {
+                        || !exchange.getMemory().getReservation().tryReserve(poller.getMemoryBytes())) {
                     firstShard = poller.shard;
                     waitingForCapacity = true;
                     return;
@@ -215,6 +218,7 @@ final class EventStream implements ExchangeListener {
         private int pollIntervalTicks;
         private long firstFailureTick = NOT_FAILING;
         private boolean confirmed;
+        private boolean confirmedReadAdvanced;
         private long nextConfirmationTick = CONFIRMATION_INTERVAL_TICKS;
 
         ShardPoller(int shard, long endOffset) {
@@ -239,9 +243,27 @@ final class EventStream implements ExchangeListener {
             return pollIntervalTicks == 0 ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
         }
 
+        /** A confirmed read of an idle shard takes a round trip, so it asks for one transfer and does not count as a page. */
+        boolean isProbe() {
+            return confirmed && !confirmedReadAdvanced;
+        }
+
+        private int getLimit() {
+            return isProbe() ? 1 : PAGE_TRANSFER_COUNT;
+        }
+
+        long getMemoryBytes() {
+            return isProbe() ? PROBE_MEMORY_BYTES : PAGE_MEMORY_BYTES;
+        }
+
+        private void releaseRead() {
+            exchange.getMemory().getReservation().releaseBytes(getMemoryBytes());
+            pendingPageCount -= isProbe() ? 0 : 1;
+        }
+
         void requestPage() {
             pageInFlight = true;
-            pendingPageCount++;
+            pendingPageCount += isProbe() ? 0 : 1;
             long delayNanos = getSource() == ParticipantQueue.Source.FILE ? queue.reserveReplayPage() : 0;
             if (delayNanos == 0) {
                 submitRead();
@@ -251,7 +273,7 @@ final class EventStream implements ExchangeListener {
         }
 
         private void submitRead() {
-            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, confirmed, includesHolds);
+            Request request = new ListEvents(shard, offsets[shard], getLimit(), confirmed, includesHolds);
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
 
@@ -279,10 +301,11 @@ final class EventStream implements ExchangeListener {
             sendTransfers(page.transfers().stream()
                     .filter(transfer -> transfer.isVisibleTo(credential.principal()))
                     .toList());
-            exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
+            releaseRead();
+            boolean full = page.isFull(getLimit());
             // A replica that lags behind the cursor must not move it back.
             boolean advanced = page.nextOffset() > offsets[shard];
-            selectNextConsistency(advanced, page.isFull(PAGE_TRANSFER_COUNT));
+            selectNextConsistency(advanced, full);
             if (advanced) {
                 offsets[shard] = page.nextOffset();
                 checksums[shard] = page.checksum();
@@ -294,7 +317,7 @@ final class EventStream implements ExchangeListener {
             if (page.transfers().isEmpty()) {
                 schedulePoll(pollIntervalTicks + 1);
             } else {
-                schedulePoll(page.isFull(PAGE_TRANSFER_COUNT) ? 0 : 1);
+                schedulePoll(full ? 0 : 1);
             }
         }
 
@@ -303,11 +326,12 @@ final class EventStream implements ExchangeListener {
             if (confirmed || advanced) {
                 nextConfirmationTick = confirmed && advanced ? tick : tick + CONFIRMATION_INTERVAL_TICKS;
             }
+            confirmedReadAdvanced = confirmed ? advanced : confirmedReadAdvanced && !advanced;
             confirmed = confirmed ? full : tick >= nextConfirmationTick;
         }
 
         private void onFailure(Response.Problem problem) {
-            exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
+            releaseRead();
             firstFailureTick = Math.min(firstFailureTick, tick);
             boolean retryable = switch (problem.code()) {
                 case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> tick - firstFailureTick <= FAILURE_TIMEOUT_TICKS;
@@ -322,7 +346,6 @@ final class EventStream implements ExchangeListener {
 
         private void schedulePoll(int intervalTicks) {
             pageInFlight = false;
-            pendingPageCount--;
             pollIntervalTicks = Math.min(intervalTicks, MAX_POLL_INTERVAL_TICKS);
             nextPollTick = tick + pollIntervalTicks;
             pollShards();
