@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class TieredHistoryTest {
     private static final int SEGMENT_BYTES = StorageSizes.SMALL.historySegmentBytes();
@@ -141,6 +144,25 @@ class TieredHistoryTest {
                 .isEqualTo(0);
         shard.store.setOutage(() -> false);
         shard.replicas.getFirst().verifyRecords();
+    }
+
+    @Test
+    @ExpectedToFail(value = "F74", withExceptions = MultipleFailuresError.class)
+    void needsNoArchiveToVisitRecentRecords() throws IOException {
+        archiveEntries();
+        shard.store.setOutage(() -> true);
+        shard.cluster.nodes.getFirst().rebootHost();
+        long startMillis = shard.timeMillis;
+        shard.runSeconds(1, 40);
+
+        Object result = shard.readOrGetReason(reader -> {
+            List<Long> offsets = new ArrayList<>();
+            reader.visitRecords(reader.findMinOffset(startMillis), (offset, _) -> offsets.add(offset));
+            return offsets.isEmpty() ? "no record" : "visited";
+        });
+
+        assertThat(result).isNotEqualTo("no record");
+        assertAll(() -> assertThat(result).isEqualTo("visited"));
     }
 
     @Test
