@@ -19,3 +19,6 @@ The JDK does not let a library set the `Host` header, so it then has the address
 
 A model acting as an independent tester broke the first fix: after a restart of nginx, the client stayed at an address whose default virtual host answered 404, and sent it the token.
 The client now changes to an address only after a probe without the token has found a ready node there. `LauncherIT.sendsNoTokenToAnotherVirtualHostAtTheSecondAddress` shows it.
+
+The same tester showed that the JDK accepts a certificate for the address in the URL if the server name does not match. `NamedPeerSslContext` now gives every connection the host name as its peer.
+`LauncherIT.checksTheCertificateAtTheSecondAddressAgainstTheHostName` shows it.

@@ -5,19 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.sagaledger.transport.CertificateAuthority;
+import io.sagaledger.transport.Certificates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the distribution's client commands against a mock node, with the locales and files that scripts give them. */
 @Timeout(300)
@@ -39,7 +49,11 @@ class LauncherIT {
 
     @BeforeEach
     void startNode() throws IOException {
-        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        startNode(HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0));
+    }
+
+    private void startNode(HttpServer server) {
+        node = server;
         node.createContext("/v1/batch", exchange -> {
             batchBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             sendBody(exchange, """
@@ -138,6 +152,42 @@ class LauncherIT {
                         + " --key k --retry-timeout-s 3");
 
         assertThat(batchBodies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node.test, 0", "127.0.0.1, 1"})
+    void checksTheCertificateAtTheSecondAddressAgainstTheHostName(String certifiedHost, int expectedExitCode)
+            throws Exception {
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+        var authority = new CertificateAuthority("test");
+        Files.writeString(
+                directory.resolve("ca.crt"), authority.getCredentials().certificate());
+        stopNode();
+        startNode(createHttpsServer(authority.issueCredentials("s1n1", certifiedHost)));
+
+        runShell(
+                expectedExitCode,
+                "URL=https://node.test:${URL##*:}; SAGALEDGER_JAVA_OPTIONS=-Djdk.net.hosts.file=hosts " + TRANSFER
+                        + " --key k --ca-certificate ca.crt --retry-timeout-s " + (expectedExitCode == 0 ? 60 : 10));
+
+        assertThat(batchBodies.isEmpty()).isEqualTo(expectedExitCode != 0);
+    }
+
+    private static HttpsServer createHttpsServer(CertificateAuthority.Credentials credentials) throws Exception {
+        var keys = KeyStore.getInstance("PKCS12");
+        keys.load(null, null);
+        keys.setKeyEntry(
+                "node",
+                Certificates.parsePrivateKey(credentials.privateKey()),
+                new char[0],
+                Certificates.parseCertificates(credentials.certificate()).toArray(Certificate[]::new));
+        var keyManagers = KeyManagerFactory.getInstance("PKIX");
+        keyManagers.init(keys, new char[0]);
+        var context = SSLContext.getInstance("TLS");
+        context.init(keyManagers.getKeyManagers(), null, null);
+        var server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(context));
+        return server;
     }
 
     private String runShell(int expectedExitCode, String script) throws Exception {

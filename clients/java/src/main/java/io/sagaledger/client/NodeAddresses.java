@@ -51,13 +51,16 @@ final class NodeAddresses {
         }
     }
 
-    /** With an address in the URL, the certificate is checked against the server name of these parameters. */
+    /** With an address in the URL, the certificate is still checked against the host name. */
     HttpClient.Builder createHttpClientBuilder(Target destination) throws NoSuchAlgorithmException {
         HttpClient.Builder builder = config.createHttpClientBuilder();
         if (destination.index() > 0 && ApiUrls.usesTls(baseUrl)) {
-            SSLContext context = config.sslContext();
-            SSLParameters parameters = (context == null ? SSLContext.getDefault() : context).getDefaultSSLParameters();
-            parameters.setServerNames(List.of(new SNIHostName(baseUrl.getHost().replaceFirst("\\.$", ""))));
+            SSLContext configured = config.sslContext();
+            SSLContext context = configured == null ? SSLContext.getDefault() : configured;
+            String hostName = baseUrl.getHost().replaceFirst("\\.$", "");
+            SSLParameters parameters = context.getDefaultSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(hostName)));
+            builder.sslContext(new NamedPeerSslContext(context, hostName));
             builder.sslParameters(parameters);
         }
         return builder;
