@@ -8,6 +8,8 @@ killed ended normally after 256.
 nginx speaks HTTP/1.0 to the node, where the end of the connection is the end of the body. The node now sets `SO_LINGER` to 0 while such a stream is unfinished, so the kernel
 resets the connection when the process dies, and nginx passes the failure on. `HttpConventionsTest.resetsTheConnectionOfAnUnfinishedStreamWithoutChunks` shows it.
 
+Another such tester showed that with TLS the node's `close_notify` still marked the body as complete. The reset now bypasses TLS, as `ConnectionTest.sendsNoCloseNotifyAfterAnUnfinishedStreamWithoutChunks` shows.
+
 ## Caddy 2.6: given up
 
 A Caddy without CPU time aborts its own read of a response that the node has sent completely, and then ends the client's response normally. Delaying the head until the first result

@@ -1,12 +1,14 @@
 package io.sagaledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
@@ -49,18 +51,7 @@ class ConnectionTest extends GatewayTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"HTTP_1_1", "HTTP_2"})
     void negotiatesTheVersionOverTls(HttpClient.Version version) throws Exception {
-        X509Bundle certificate = new CertificateBuilder()
-                .subject("CN=localhost")
-                .addSanIpAddress("127.0.0.1")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        restartGateway(
-                GatewayLimits.DEFAULT,
-                SslContextBuilder.forServer(certificate.toKeyManagerFactory())
-                        .applicationProtocolConfig(Gateway.APPLICATION_PROTOCOLS)
-                        .build());
-        SSLContext clientContext = SSLContext.getInstance("TLS");
-        clientContext.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
+        SSLContext clientContext = restartGatewayWithTls();
         URI uri = URI.create("https://127.0.0.1:" + gateway.getAddress().getPort() + "/echo/plain");
 
         try (HttpClient tlsClient = HttpClient.newBuilder()
@@ -77,6 +68,40 @@ class ConnectionTest extends GatewayTestBase {
             assertThat(response.version()).isEqualTo(version);
             assertThat(response.body()).isEqualTo("body");
         }
+    }
+
+    @Test
+    void sendsNoCloseNotifyAfterAnUnfinishedStreamWithoutChunks() throws Exception {
+        try (Socket socket = restartGatewayWithTls()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", gateway.getAddress().getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write(("GET /v1/events" + HEADERS.replace("1.1", "1.0") + "\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+            gateway.close();
+
+            assertThatExceptionOfType(SocketException.class).isThrownBy(socket.getInputStream()::readAllBytes);
+        }
+    }
+
+    /** Returns a client context that trusts the gateway. */
+    private SSLContext restartGatewayWithTls() throws Exception {
+        X509Bundle certificate = new CertificateBuilder()
+                .subject("CN=localhost")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        restartGateway(
+                GatewayLimits.DEFAULT,
+                SslContextBuilder.forServer(certificate.toKeyManagerFactory())
+                        .applicationProtocolConfig(Gateway.APPLICATION_PROTOCOLS)
+                        .build());
+        SSLContext clientContext = SSLContext.getInstance("TLS");
+        clientContext.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
+        return clientContext;
     }
 
     @Test

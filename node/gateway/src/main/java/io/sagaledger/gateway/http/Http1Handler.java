@@ -2,8 +2,8 @@ package io.sagaledger.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP/1.1 messages into exchanges. Pipelined requests are served one after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // Connection.trackWrite observes each write.
-final class Http1Handler extends ChannelInboundHandlerAdapter {
+final class Http1Handler extends ChannelDuplexHandler {
     /** The decoded form of the requests in one slice of input. */
     private static final int PIPELINED_REQUESTS_BYTES = 32 * InputThrottle.SLICE_BYTES;
 
@@ -37,6 +37,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
     private @Nullable Http1Exchange current;
     private boolean contentQueued;
+    private boolean resetsOnClose;
 
     Http1Handler(Connection connection) {
         this.connection = connection;
@@ -46,6 +47,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     /** Returns whether every earlier request has its response. */
     boolean isIdle() {
         return queuedMessages.isEmpty() && (current == null || current.responseSent);
+    }
+
+    /** A reset bypasses TLS, whose closing message would mark the body as complete. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        (resetsOnClose ? context.pipeline().firstContext() : context).close(promise);
     }
 
     @Override
@@ -168,7 +175,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             if (!supportsChunks) {
                 // A regular close would mark the body as complete. With this, the kernel resets the connection instead,
                 // also after a crash.
-                setLingerSeconds(0);
+                setResetOnClose(true);
             }
             channel.write(response, connection.trackWrite(0));
         }
@@ -194,7 +201,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             channel.write(message, promise.addListener(write -> {
                 getMemory().releaseRetainedBytes();
                 if (!supportsChunks && write.isSuccess()) {
-                    setLingerSeconds(-1);
+                    setResetOnClose(false);
                 }
                 if (!keepAlive || !write.isSuccess()) {
                     closeAfterRequest();
@@ -207,9 +214,10 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             }));
         }
 
-        private void setLingerSeconds(int seconds) {
+        private void setResetOnClose(boolean enabled) {
+            resetsOnClose = enabled;
             if (channel.isOpen()) {
-                channel.config().setOption(ChannelOption.SO_LINGER, seconds);
+                channel.config().setOption(ChannelOption.SO_LINGER, enabled ? 0 : -1);
             }
         }
 
