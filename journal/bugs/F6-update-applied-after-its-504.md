@@ -26,3 +26,8 @@ Cost: the snapshot of level 4 has the table, an overtaken update gets 503, an in
 ## Tests
 
 `StaleUpdateTest.reportsUnknownOutcomeOnlyAfterTheDeadlineOfTheUpdate` and `OvertakenUpdateTest`.
+
+## Second attempt
+
+A model acting as an independent tester pointed out that a bank's frequent updates could get the operator's delayed freeze refused as overtaken. The operator's updates and the participant's
+now have separate orders. `OvertakenUpdateTest.appliesTheDelayedFreezeOfTheOperatorAfterAnUpdateOfTheParticipant` shows it.

@@ -77,6 +77,21 @@ class OvertakenUpdateTest {
     }
 
     @Test
+    void appliesTheDelayedFreezeOfTheOperatorAfterAnUpdateOfTheParticipant() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        Principal bank = cluster.createParticipant("bank", null);
+        long account = 1_000;
+        cluster.createAccount(account, "bank", 0);
+        FencedWrite delayed = fenceWrite(new UpdateAccount(account, AccountStatus.FROZEN, null));
+        cluster.advanceTime(1_000);
+        assertThat(cluster.submitRequest(bank, fenceWrite(new UpdateAccount(account, AccountStatus.OPEN, null))))
+                .isInstanceOf(Response.Account.class);
+
+        assertThat(cluster.submitRequest(delayed)).isInstanceOf(Response.Account.class);
+        assertThat(cluster.getAccount(account).status()).isEqualTo(AccountStatus.FROZEN);
+    }
+
+    @Test
     void keepsTheRuleOfLevel3() {
         FencedWrite delayed = fenceWrite(REOPEN);
         cluster.advanceTime(1_000);

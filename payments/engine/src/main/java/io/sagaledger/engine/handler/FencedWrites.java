@@ -45,13 +45,13 @@ final class FencedWrites implements KeyScope {
         if (state.context.getTimeMillis() >= fenced.deadlineMillis()) {
             return new ApplyResult.Ready(EXPIRED);
         }
-        if (state.recentUpdates.isOvertaken(fenced)) {
+        if (state.recentUpdates.isOvertaken(caller.principal(), fenced)) {
             return new ApplyResult.Ready(OVERTAKEN);
         }
         ApplyResult result =
                 fenced.key() == null ? executor.apply(caller, fenced.write()) : applyKeyedWrite(caller, fenced);
         if (isApplied(result)) {
-            state.recentUpdates.recordUpdate(fenced);
+            state.recentUpdates.recordUpdate(caller.principal(), fenced);
         }
         return result;
     }

@@ -13,6 +13,7 @@ import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.settings.RetireSigningSecrets;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
+import io.sagaledger.replica.machine.Principal;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,13 @@ public final class RecentUpdates {
     }
 
     /** Returns whether {@code fenced} would overwrite an update that reached a node later. */
-    public boolean isOvertaken(FencedWrite fenced) {
-        Long latestMillis = deadlineMillisByTarget.get(findTarget(fenced.write()));
+    public boolean isOvertaken(Principal principal, FencedWrite fenced) {
+        Long latestMillis = deadlineMillisByTarget.get(findTarget(principal, fenced.write()));
         return latestMillis != null && fenced.deadlineMillis() < latestMillis - REORDERING_TOLERANCE_MILLIS;
     }
 
-    public void recordUpdate(FencedWrite fenced) {
-        String target = findTarget(fenced.write());
+    public void recordUpdate(Principal principal, FencedWrite fenced) {
+        String target = findTarget(principal, fenced.write());
         if (target == null || !context.getRules().refusesOvertakenUpdates()) {
             return;
         }
@@ -54,6 +55,12 @@ public final class RecentUpdates {
         long deadlineMillis = Math.min(fenced.deadlineMillis(), timeMillis + FencedWrite.TIMEOUT_MILLIS);
         deadlineMillisByTarget.putLast(
                 target, Math.max(deadlineMillis, deadlineMillisByTarget.getOrDefault(target, 0L)));
+    }
+
+    /** The operator's updates have their own order, or a participant could keep a freeze out with a stream of updates. */
+    private static @Nullable String findTarget(Principal principal, Request.Fenceable write) {
+        String target = findTarget(write);
+        return target == null || principal.isOperator() ? target : "own " + target;
     }
 
     /** Returns null for a write that overwrites no value. */
