@@ -3,6 +3,11 @@
 Each file records one design decision or series of runs: the problem, the options, their numbers and what failed. An entry describes the code of its
 time, and a later one may replace its design. The [manual](../README.md#documentation) describes the present.
 
+## Bugs
+
+- [One file per bug](bugs/README.md)
+- [Leads and weak checks](leads.md)
+
 ## Payments
 
 - [The saga engine](saga-engine.md)

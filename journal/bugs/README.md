@@ -1,0 +1,121 @@
+# Bugs
+
+One file per bug: who found it, how it showed, its cause, its fix and its test. F marks a tester's find, K a fault that the journal had admitted, L a lead and T a weak check.
+The README lists [those that are open](../../README.md#known-issues), and [leads](../leads.md) has the suspicions that nobody has run.
+
+- [F1: A snapshot's history is dated at the replica's departure](F1-snapshot-misdates-segment.md)
+- [F2: The commands corrupted non-ASCII keys without a UTF-8 locale](F2-cli-corrupts-non-ascii-keys.md)
+- [F3: A restore forgot unexpired keys](F3-restore-forgets-unexpired-keys.md)
+- [F4: A valid transfer overflows `held` and halts every replica](F4-held-amount-halts-shard.md)
+- [F5: A paused site undoes later freezes](F5-paused-site-undoes-freeze.md)
+- [F6: An update is applied after its 504, and undoes a freeze](F6-update-applied-after-its-504.md)
+- [F7: A group commits after the freeze of its payer was acknowledged](F7-group-debits-frozen-account.md)
+- [F8: Consecutive ranges omit records](F8-ranges-omit-records.md)
+- [F9: The retry of a refund gets 404 at a lagging site](F9-refund-trusts-stale-replica.md)
+- [F10: A cut-off neighbour node stalls event streams and group retries](F10-cut-off-neighbour-stalls-reads.md)
+- [F11: `cancel` returned true for a chain that then paid](F11-cancelled-chain-pays.md)
+- [F12: Restarted nodes adopt one slow clock](F12-restart-adopts-slow-clock.md)
+- [F13: Colliding metadata keys broke events, exports and approvals](F13-colliding-metadata-keys.md)
+- [F14: Colliding account limits stall a shard's workers](F14-colliding-account-limits.md)
+- [F15: Unread responses exhausted a node](F15-unread-responses-exhaust-node.md)
+- [F16: A revoked admin token ran a forced recovery](F16-revoked-token-forces-recovery.md)
+- [F17: One hung disk blocks the recovery of four sites](F17-hung-disk-blocks-recovery.md)
+- [F18: A key rotation missed the history in a former archive](F18-key-rotation-misses-former-archive.md)
+- [F19: `archive reencrypt` rewrote foreign files](F19-reencrypt-rewrites-foreign-files.md)
+- [F20: A backup that `restore` could not use was reported](F20-unusable-backup-is-reported.md)
+- [F21: A lost history part of a base was not replaced](F21-lost-base-part-is-not-replaced.md)
+- [F22: A replaced replica deletes the only copy of lost writes](F22-lost-writes-are-deleted.md)
+- [F23: A credited transfer ends as expired after a forced recovery](F23-credited-transfer-is-compensated.md)
+- [F24: A transfer is refunded twice after a forced recovery](F24-transfer-is-refunded-twice.md)
+- [F25: The audit passes with unresolved losses](F25-audit-passes-with-losses.md)
+- [F26: Commands exited with 0 although their output was lost](F26-exit-0-after-failed-output.md)
+- [F27: An export to /dev/stdout erased the file behind it](F27-export-replaces-appended-file.md)
+- [F28: A distant HTTPS endpoint was never asked](F28-distant-endpoint-never-asked.md)
+- [F29: An accept reports the capture of a hold that is released](F29-accept-reports-capture-of-released-hold.md)
+- [F30: An expired group names the wrong `failed_leg`](F30-expired-group-failed-leg.md)
+- [F31: An idle shard answers as of its last entry](F31-idle-shard-reads-at-old-time.md)
+- [F32: Each retried account creation adds an audit record](F32-retried-creation-in-audit-log.md)
+- [F33: An empty node cannot join once the initial machines are gone](F33-empty-node-cannot-join.md)
+- [F34: One foreign object stopped the backup](F34-foreign-object-stops-backup.md)
+- [F35: A second change of the archive made history unreadable](F35-second-archive-change.md)
+- [F36: `archive reencrypt` as root made an archive unreadable](F36-reencrypt-changes-file-owner.md)
+- [F37: Uploads stopped although another site or archive worked](F37-uploads-stop-without-failover.md)
+- [F38: The age of the backup reset at a restart](F38-backup-age-resets.md)
+- [F39: A restore applied an outdated configuration](F39-restore-applies-old-configuration.md)
+- [F40: Blank S3 credentials halted a node](F40-blank-credentials-halt-node.md)
+- [F41: Snapshot copies and recoveries never end on a slow link](F41-copies-never-end-on-slow-links.md)
+- [F42: A node with hung reads never answers](F42-hung-reads-never-answer.md)
+- [F43: SIGTERM truncated the response of a batch](F43-sigterm-truncates-batch.md)
+- [F44: `remove-node` hangs if another node of the site is dead](F44-remove-node-hangs.md)
+- [F45: A damaged ahead-of-time cache crashed the node](F45-damaged-aot-cache.md)
+- [F46: Nodes loaded a certificate chain that no peer could verify](F46-unverifiable-chain-is-loaded.md)
+- [F47: `--authority retire` removed an operator's authority](F47-retire-removes-added-authority.md)
+- [F48: An added node that restarts empty reports `caught_up`](F48-caught-up-with-empty-replicas.md)
+- [F49: An upgrade from 0.1.0 with reboots and a site away blocks every shard](F49-upgrade-from-0.1.0-after-reboots.md)
+- [F50: Three results depended on the process's environment](F50-commands-depend-on-environment.md)
+- [F51: A node at a new address rejoined 28 s late](F51-peer-address-is-cached.md)
+- [F52: The console stated falsehoods](F52-console-states-falsehoods.md)
+- [F53: One bank's bulk payments get another bank's payments declined](F53-bulk-payments-decline-other-banks.md)
+- [F54: The shipped HAProxy configuration aborted a slowed batch](F54-haproxy-aborts-slowed-batch.md)
+- [F55: A batch of large groups gets another bank's transfers refused](F55-groups-starve-other-bank.md)
+- [F56: Refunds of unknown ids get other banks and the operator refused](F56-unknown-refunds-refuse-others.md)
+- [F57: Batches of invalid lines stall the API thread](F57-invalid-lines-stall-api-thread.md)
+- [F58: One bank's idle connections exclude every other client](F58-idle-connections-exclude-clients.md)
+- [F59: An owner whose reads fail keeps its shard](F59-owner-with-failing-reads.md)
+- [F60: An owner with slow syncs refuses the other sites' transfers](F60-owner-with-slow-syncs.md)
+- [F61: Re-replication gets a bank's new accounts refused at every site](F61-rereplication-causes-refusals.md)
+- [F62: A returning owner answers 503 for a healthy shard](F62-returning-owner-reports-blocked-shard.md)
+- [F63: A batch's refund stalls for 30 s after a power loss](F63-batch-refund-repeats-old-generation.md)
+- [F64: A batch of multi-account reads does not finish](F64-batch-of-cuts-never-finishes.md)
+- [F65: The Java client duplicated its batches on a slow uplink](F65-client-duplicates-batches-on-slow-uplink.md)
+- [F66: An endpoint that answers in one-byte chunks delays other banks' approvals](F66-endpoint-delays-other-approvals.md)
+- [F67: The example endpoint dropped a verdict after a 502](F67-example-endpoint-drops-verdict.md)
+- [F68: The Java client tried only the first address of a host name](F68-client-tries-only-first-address.md)
+- [F69: A running copy of a node makes its site lose shards](F69-cloned-node-displaces-original.md)
+- [F70: The retry of a lost group pays a leg twice](F70-retried-group-pays-a-leg-twice.md)
+- [F71: An export page that is queued across a snapshot installation halts the node](F71-queued-read-outlives-snapshot.md)
+- [F72: Concurrent key searches stopped a node](F72-key-searches-exhaust-heap.md)
+- [F73: A temporary read error at the start deleted intact data](F73-read-error-deletes-intact-data.md)
+- [F74: A reconciliation waits for the archive](F74-reconciliation-needs-the-archive.md)
+- [F75: The retry of a captured hold is decided again](F75-retried-hold-is-decided-again.md)
+- [F76: `export --participant ""` wrote every bank's data](F76-empty-participant-exports-all-banks.md)
+- [F77: A declined transfer reveals `payee_participant`](F77-declined-transfer-names-payee-bank.md)
+- [F78: The example endpoint dropped the path of `--url`](F78-example-endpoint-drops-url-path.md)
+- [F79: A declined retry binds the key of a missing debit](F79-declined-retry-binds-the-key.md)
+- [F80: The nodes dropped history whose archived index was damaged](F80-damaged-index-is-released.md)
+- [F81: `restore --time` selected a former cluster](F81-time-selects-former-cluster.md)
+- [F82: Refunds of recent transfers need the archive after a generation](F82-recent-refunds-need-the-archive.md)
+- [F83: A repeated `remove-node` exits before the copy has finished](F83-repeated-remove-node-exits-early.md)
+- [K1: Violations that nobody read](K1-unread-violations.md)
+- [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
+- [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
+- [K4: The last acknowledged entries are truncated without a report](K4-last-entries-are-truncated.md)
+- [K5: What a forced recovery loses without a repair](K5-losses-of-a-forced-recovery.md)
+- [K6: A confirmed read has no `refunded_amount`](K6-refunded-amount-null-in-confirmed-read.md)
+- [K7: Reverse proxies hid truncated responses](K7-proxies-hide-truncated-responses.md)
+- [K8: Two recalls can count a saga twice](K8-false-quota-denial.md)
+- [K9: A group's held leg credits a suspended bank](K9-group-credits-suspended-bank.md)
+- [K10: Identifiers repeat if log time was ahead in the lost entries](K10-lost-identifiers-with-wrong-clocks.md)
+- [K11: A cut-off node accepts a revoked token on its local routes](K11-revoked-token-at-cut-off-node.md)
+- [K12: Sessions under a retired authority last until a restart](K12-retired-authority-keeps-connections.md)
+- [K13: A cluster and its restored copy can both accept payments](K13-source-runs-after-restore.md)
+- [K14: Shards move to replicas that are still replaying](K14-handover-to-replaying-replica.md)
+- [K15: Throughput collapses when all links suddenly fill](K15-collapse-on-full-links.md)
+- [K16: A reboot during a move blocks the shard while one site is away](K16-reboot-during-a-move.md)
+- [K17: A snapshot that is older than the start of the log](K17-snapshot-older-than-the-log.md)
+- [K18: A node halts when another process takes its volume's last byte](K18-last-byte-halts-node.md)
+- [K19: A reboot blocks a shard while two sites are away](K19-reboots-without-two-sites.md)
+- [K20: One fault fails requests elsewhere on machines with CPU steal](K20-one-fault-fails-requests-on-starved-hosts.md)
+- [K21: A flood gets a steady load near the capacity refused](K21-flood-refuses-large-banks.md)
+- [K22: A flood that fills the links delays everybody](K22-flood-fills-links.md)
+- [K23: A node that lacks CPU time keeps its shards](K23-starved-node-keeps-shards.md)
+- [K24: One nearly full disk refuses transfers](K24-one-full-disk-refuses-transfers.md)
+- [K25: With default settings, floods take account ids, heap and disk from other banks](K25-floods-take-ids-heap-and-disk.md)
+- [K26: A flood of lists delays other banks, and a flood of connections evicts valid clients](K26-list-floods-and-anonymous-connections.md)
+- [K27: A decision gets 429 if its site has not applied the hold](K27-decision-refused-in-overload.md)
+- [K28: A long queue of archived reads is reported as an unavailable archive](K28-archive-queue-reported-as-outage.md)
+- [K29: Owners change without a fault when the cores are too few](K29-owners-change-without-a-fault.md)
+- [K30: The upgrade from 0.2.0 needs a full stop](K30-upgrade-from-0.2.0-needs-a-stop.md)
+- [L4: A node whose data directory was deleted stays ready](L4-deleted-data-directory.md)
+- [L11: A minority site forwards a transfer after 3 s](L11-minority-forwards-write.md)
+- [T3: The simulator accepts an unavailable archive without an outage](T3-simulator-accepts-unavailable-archive.md)

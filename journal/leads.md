@@ -1,0 +1,44 @@
+# Leads and weak checks
+
+Suspicions from reading the code, or from single observations, by models acting as independent testers and by the developers. None has been shown as a [bug](bugs/README.md) yet.
+
+## Forced recovery
+
+- Repeated credits wait on the heap. A finalization that only some shards keep can be lost. A lost captured hold needs a new accept.
+- Records of surviving legs expire after 91 days, so a later retry of a lost group pays them again.
+- An event cursor is unchecked if retention has deleted the 256 bytes before any of its offsets.
+- A `force-recovery` that had no effect may stay armed.
+- [K4](bugs/K4-last-entries-are-truncated.md) may remain for an unforced generation after two undetected rollbacks.
+
+## Memory and disks
+
+- No limit counts the scratch files of checkpoints and backups, and `exceedsWalLimit` ignores the WAL's padding.
+- A follower whose history and checkpoints lag accumulates them on the heap. Parts of the memory plan can borrow the same bytes.
+- Manual moves check no heap room.
+- Reads that fail in all five sites can move a shard twice in 30 s. A stalled leader may find no successor while all its peers are `degraded`.
+
+## Archive
+
+- With a hung archive, a refund repeats its read of 10 s two or three times.
+- Untested: reads by id through merged indexes after keys expire, rehearsals beside a live cluster, cursors after two restores, and a segment with a damaged key id.
+- A foreign directory that the user cannot list aborts `archive reencrypt`. `backup --output` refuses a volume that has only `lost+found`.
+
+## API and clients
+
+- A declined deposit or sweep may be visible to the payee's bank.
+- A blank line above 16 KiB shifts the later indexes of a batch. `?key=` with invalid UTF-8 matches U+FFFD. Valid times with a leap second or ten fraction digits get 400.
+- Time in the Java client's upload queue counts against `retryTimeout`. `cancel` may return true while a function runs after `applyToEither` or an intermediate `completeOnTimeout`.
+- `AdminClient` uses only the first address of a host name.
+- HAProxy may repeat a keyed unfreeze with a new deadline after its client has left, and its repetitions after 1.1 s may amplify an overload. It refuses `?ids=` with 1,000 long ids.
+
+## Barely tested
+
+Faults with TLS or behind proxies, certificate expiry, a full ledger heap, all disks filling together, large index merges, a crash during an upgrade's first start, the client on Java 21, and container limits.
+
+## Weak checks
+
+- `AdmissionControllerTest` requires 70% goodput, where it once required 90%, and skips a flood's first 6 s. `RereplicationScenarioTest` has lost its delay of 50 ms.
+- The simulator's `AccountRuleChecker` and freeze rule were relaxed after a violation. `verify` checks nothing for P11, and `verify --cluster` nothing for P12.
+- CI does not run `ReleasedBinariesTest`, and can skip the sync test of `LocalFilesTest`.
+- These have failed without a proven cause: `DistributionIT.runsTheDemo`, `ClientCommandsTest.managesAccounts`, `ReverseProxyTest`, `JavaClientTest`'s pause case, `TutorialTest`,
+  `BandwidthScenarioTest` with other seeds, and `ContinuousBackupTest.restoresToTimeWithinTheOutage`.
