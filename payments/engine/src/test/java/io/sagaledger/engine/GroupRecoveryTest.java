@@ -3,6 +3,7 @@ package io.sagaledger.engine;
 import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -11,6 +12,8 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import java.time.Duration;
@@ -23,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Rolls back shard 0, which coordinates, or shard 1, at each point of a group's life. */
 class GroupRecoveryTest {
@@ -84,6 +89,27 @@ class GroupRecoveryTest {
         assertThat(retry.state()).isEqualTo(TransferState.COMPLETED);
         assertThat(retry.legIds().get(1)).isEqualTo(original.legIds().get(1));
         assertPaidOnce();
+    }
+
+    /** The first leg has lost its debit and kept its credit. */
+    @Test
+    @ExpectedToFail(value = "F79", withExceptions = MultipleFailuresError.class)
+    void debitsACreditedLegOnceItsPayerCanPay() {
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.runGroup("key", CROSSING_LEGS);
+        recoverCluster(rollback);
+        cluster.submitRequest(new Withdraw(PAYERS[0], "withdrawal", 995));
+        cluster.submitRequest(fixture.bank, fixture.createRequest("key", CROSSING_LEGS));
+        cluster.deliverAllMessages();
+        cluster.submitRequest(new Deposit(PAYERS[0], "deposit", 995));
+        cluster.assertBalances(PAYERS[0], 1_000, 0);
+
+        cluster.submitRequest(fixture.bank, fixture.createRequest("key", CROSSING_LEGS));
+        cluster.deliverAllMessages();
+
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 10L, 0L);
+        long balance = cluster.getAccount(PAYERS[0]).balance();
+        assertAll(() -> assertThat(balance).isEqualTo(990));
     }
 
     @Test
