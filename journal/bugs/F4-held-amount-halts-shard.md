@@ -19,13 +19,19 @@ Catching the exception would not do: the balance has already been reduced, and t
 | Throw | Input that reaches it |
 |---|---|
 | A balance above 2^56 | A forced recovery that loses nine such cycles repeats nine credits. A repeated or new credit that does not fit is now refused. |
-| The same, from a release, a leg, a sweep or a deposit | None without forced recoveries that first put seven times the cap into one account. These steps cannot refuse, so they still throw. |
+| The same, from a deposit, a leg or a sweep | Forced recoveries that first put seven times the cap into one account. From level 3, the deposit is declined with `capacity_exceeded`, the leg ends with `lost_in_recovery`, and the sweep completes with the amount 0 and leaves the fees accrued. |
+| The same, from a release | The same input. It still throws. |
 | `CurrencyTotals.held` passes 2^63 | 1,025 unsettled transfers of the cap. It does not throw: snapshots keep all 64 bits, and the audit subtracts the credited amounts modulo 2^64. |
 | `compensateSaga` after the pivot | None. Its callers test the step first, and no step after a pivot refuses. |
 | `applyReply`, `checkSagaCanEndWithout`, `CreditRepeater.applyResult` | Only a message that a channel duplicates or delivers after its reset |
 | `QuotaPools`, `RefundCounters`, `Ledger.getAccount` | None. `findCurrentPool` and `Authorizer` check first, and accounts and participants are never deleted. |
 
 The last three rows come from reading the code. The replay generator's random commands and forced recoveries also ran at level 4 with 200 seeds, and reached no throw.
+
+**Still open.** Both cases have a test in `OverflowTest` that is expected to fail.
+
+- `appliesAnOldEntryThatOverflowsHeld`: an entry of level 1 or 2 that takes `held` past 2^56 halts. A refusal would differ from what its release applied, so a fix needs wider amounts in the rows and checkpoints.
+- `appliesAReleaseThatWouldOverflowTheBalance`: a release cannot be refused. Reserving room for `held` at each credit would decline valid credits and legs, because `held` also counts money that has been paid.
 
 **Tests.** `OverflowTest`, and `ReplayTest.continuesLogAtWhichReleaseHalted` on a log that 0.3.0 wrote up to its halt.
 A real cluster of 0.3.0 that had halted this way started with the fix at level 3, settled every transfer and passed the deep audit.

@@ -5,18 +5,30 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.ledger.Money.MAX_AMOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Passes the largest amount around three shards, so that sums exceed the total issued. */
 class OverflowTest {
@@ -69,22 +81,108 @@ class OverflowTest {
 
     @Test
     void refusesRepeatedAndNewCreditsThatWouldOverflowTheBalance() {
-        createAccounts(new TestCluster());
-        Runnable rollback = cluster.prepareRollback(1);
-        for (int cycle = 0; cycle <= MAX_CYCLE_COUNT; cycle++) {
-            passAroundWithoutSettling(PAYER, PAYER);
-            deliverDelayedReplies();
-        }
-
-        rollback.run();
-        cluster.reconcileShards();
-        cluster.deliverAllMessages();
+        duplicateMoney();
         Response.Transfer transfer = startTransfer(PAYER, PAYEE, MAX_AMOUNT);
         cluster.deliverAllMessages();
 
         cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 0);
         assertThat(cluster.getTransfer(transfer.id()).reason()).isEqualTo(Reason.CAPACITY_EXCEEDED);
         cluster.assertBalances(PAYER, MAX_AMOUNT, 0);
+    }
+
+    @Test
+    void declinesADepositThatWouldOverflowTheBalance() {
+        duplicateMoney();
+        cluster.submitRequest(new Withdraw(PAYEE, "withdrawal", 100));
+        cluster.runSaga(createTransfer(PAYER, PAYEE, 100));
+
+        var deposit = (Response.Transfer) cluster.submitRequest(new Deposit(PAYEE, "deposit", 100));
+
+        assertThat(deposit.reason()).isEqualTo(Reason.CAPACITY_EXCEEDED);
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 0);
+    }
+
+    @Test
+    void releasesALegThatWouldOverflowTheBalance() {
+        duplicateMoney();
+        int participantId = cluster.getAccount(PAYER).participantId();
+        List<GroupLeg> legs = List.of(
+                new GroupLeg(0, PAYER, PAYEE, 100, "EUR", participantId),
+                new GroupLeg(1, PAYER, THIRD_ACCOUNT, 1, "EUR", participantId));
+
+        var leg = (Response.Transfer) cluster.submitRequest(
+                new CreateTransferGroup("group", legs, TIMEOUT_MILLIS, null, Metadata.of(Map.of())));
+        cluster.deliverAllMessages();
+
+        assertThat(cluster.getTransfer(leg.id()).reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 0);
+        cluster.assertBalances(PAYER, MAX_AMOUNT - 1, 0);
+    }
+
+    @Test
+    void keepsTheFeesOfASweepThatWouldOverflowTheBalance() {
+        duplicateMoney();
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(100, 0)));
+        cluster.runSaga(createTransfer(PAYER, THIRD_ACCOUNT, 1));
+
+        assertThat(cluster.runSaga(new SweepFees(PAYEE, "first", "EUR")).amount())
+                .isZero();
+
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 0);
+        cluster.runSaga(new SweepFees(THIRD_ACCOUNT, "second", "EUR"));
+        cluster.assertBalances(THIRD_ACCOUNT, 101, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F4", withExceptions = MultipleFailuresError.class)
+    void appliesAReleaseThatWouldOverflowTheBalance() {
+        duplicateMoney();
+        cluster.submitRequest(new CreateTransfer(PAYEE, "hold", THIRD_ACCOUNT, 100, TIMEOUT_MILLIS, null, true, true));
+        cluster.runSaga(createTransfer(PAYER, PAYEE, 100));
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 100);
+
+        Throwable error = catchThrowable(() -> {
+            cluster.advanceTime(TIMEOUT_MILLIS);
+            cluster.expireSagas();
+        });
+
+        assertNoOverflow(error);
+    }
+
+    /** The releases of levels 1 and 2 accepted the last transfer, so their logs can have it. */
+    @Test
+    @ExpectedToFail(value = "F4", withExceptions = MultipleFailuresError.class)
+    void appliesAnOldEntryThatOverflowsHeld() {
+        createAccounts(TestCluster.createAtLevel(FeatureLevel.LEVEL_2));
+        for (int cycle = 0; cycle < MAX_CYCLE_COUNT; cycle++) {
+            passAroundWithoutSettling(PAYER, PAYER);
+        }
+        cluster.assertBalances(PAYER, MAX_AMOUNT, MAX_CYCLE_COUNT * MAX_AMOUNT);
+
+        Throwable error = catchThrowable(() -> startTransfer(PAYER, PAYEE, MAX_AMOUNT));
+
+        assertNoOverflow(error);
+    }
+
+    /** Any other error fails outside {@code assertAll}. */
+    private static void assertNoOverflow(Throwable error) {
+        if (error != null) {
+            assertThat(error).hasStackTraceContaining("negative or too large");
+        }
+        assertAll(() -> assertThat(error).isNull());
+    }
+
+    /** Repeats lost credits until the balance of {@code PAYEE} is 7 below the largest that its row can store. */
+    private void duplicateMoney() {
+        createAccounts(new TestCluster());
+        Runnable rollback = cluster.prepareRollback(1);
+        for (int cycle = 0; cycle <= MAX_CYCLE_COUNT; cycle++) {
+            passAroundWithoutSettling(PAYER, PAYER);
+            deliverDelayedReplies();
+        }
+        rollback.run();
+        cluster.reconcileShards();
+        cluster.deliverAllMessages();
     }
 
     private void createAccounts(TestCluster emptyCluster) {
@@ -116,7 +214,10 @@ class OverflowTest {
     }
 
     private Response.Transfer startTransfer(long payer, long payee, long amount) {
-        return (Response.Transfer) cluster.submitRequest(
-                new CreateTransfer(payer, "key" + keyCount++, payee, amount, TIMEOUT_MILLIS, null, false, true));
+        return (Response.Transfer) cluster.submitRequest(createTransfer(payer, payee, amount));
+    }
+
+    private CreateTransfer createTransfer(long payer, long payee, long amount) {
+        return new CreateTransfer(payer, "key" + keyCount++, payee, amount, TIMEOUT_MILLIS, null, false, true);
     }
 }

@@ -51,6 +51,13 @@ final class IssuanceOperations {
             }
             refusal = outcome == IssuanceAllowance.Outcome.DENIED ? Reason.ISSUANCE_LIMIT_EXCEEDED : null;
         }
+        if (refusal == null
+                && !account.hasBalanceCapacity(request.amount())
+                && state.context.getRules().refusesOverflows()) {
+            // This check is the last, because release 0.3.0 halts only once the allowance is consumed.
+            state.allowance.addAllowance(account.getCurrency(), request.amount());
+            refusal = Reason.CAPACITY_EXCEEDED;
+        }
         TransferRecord deposit = createRecord(request, account, refusal);
         if (refusal == null) {
             account.depositFunds(request.amount());

@@ -20,6 +20,15 @@ public final class CreditFeesStep {
         if (saga.getAmount() > 0) {
             Account payee = context.getAccount(saga.getPayee());
             context.collectedFees().addAmount(saga.getCurrency(), -saga.getAmount());
+            if (!payee.hasBalanceCapacity(saga.getAmount())
+                    && context.machine().getRules().refusesOverflows()) {
+                // A sweep cannot be compensated, so it completes without an amount and leaves the fees for the next
+                // one.
+                context.ledger().restoreAccruedFees(saga.getCurrency(), saga.getAmount());
+                saga.setAmount(0);
+                saga.setCapturedAmount(0);
+                return StepResult.Progress.DONE;
+            }
             payee.creditFunds(saga.getAmount());
             context.history().appendEntry(payee, AccountEntry.Type.CREDIT, saga.getAmount(), saga.getId());
         }

@@ -32,7 +32,10 @@ public final class CreditLegStep implements RemoteAction {
     @Override
     public StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
         Account payee = context.ledger().findAccount(request.getPayee());
-        if (payee == null || payee.getCurrencyNumber() != request.getCurrencyNumber()) {
+        if (payee == null
+                || payee.getCurrencyNumber() != request.getCurrencyNumber()
+                || (!payee.hasBalanceCapacity(request.getAmount())
+                        && context.machine().getRules().refusesOverflows())) {
             return request.createReply(
                     0, Reason.LOST_IN_RECOVERY, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
         }
@@ -47,7 +50,8 @@ public final class CreditLegStep implements RemoteAction {
     public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
         Reason refusal = reply.getRefusal();
         if (refusal != null) {
-            // A forced recovery has lost the payee. The engine compensates no saga that is past its pivot.
+            // A forced recovery has lost the payee, or filled its balance. The engine compensates no saga that is past
+            // its pivot.
             saga.setStepIndex(saga.getDefinition().getStepIndex(Step.Name.COMMIT));
             return new StepResult.Refused(refusal, false);
         }
