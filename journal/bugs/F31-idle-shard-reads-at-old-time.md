@@ -20,6 +20,10 @@ The keys of updates need no change: a retry is resolved only when its own entry 
 
 The cost is one commit per idle shard and day, and one for a key lookup on a shard without an entry for 10 s.
 
+A reader whose cluster time is over 15 s ahead of the owner's would wait 5 s and fail. One wrong clock did not cause that in the simulator. A confirmed read needs
+a majority, whose samples outvote a fast clock. An owner that restarted 5 minutes slow with two sites down delayed no lookup beyond 140 ms in 60 runs;
+by the code, any entry of an owner with the right time advances its clock.
+
 ## Tests
 
 `ReadTimeScenarioTest.showsTheDailyUsageOfThePresentDayOnAnIdleShard` and `findsNoExpiredKeyOnAnIdleShard`
