@@ -26,6 +26,16 @@ As the uploader, the replica also raised the catalog's first page to its own, wh
 No stored byte changes its format. The costs are one read of 14 KiB per hourly file at startup (2,160 per shard with 90 days of local history),
 up to one archive read per expiring segment, and the 60 s above. Keys and history that 0.3.0 has already dropped do not return.
 
+## A time that is too late
+
+A model acting as an independent tester noticed from the code that the correction also raises right times. For a retained segment that only delays
+its expiry and widens searches. For the last deleted one, it made an idle period after it count as deleted: `TimeSearch.isRetainedFrom` then gives a false
+`truncated` for a range that starts in that period, and a 404 for the refund of a transfer credited in the first millisecond after it.
+It takes a segment whose next record with a time follows the idle period, and a restart or a snapshot.
+
+Only a release that has corrected the times writes a checkpoint of level 4, so `Checkpoint.readCorrectedHistory` leaves such a checkpoint as it is. That also ends the reads at startup.
+Before level 4 the correction stays, and a time that it has raised remains: a deleted segment with a wrong time cannot be told from one before an idle period, and trusting it could refund a transfer twice.
+
 ## Rejected
 
 A running maximum of the stored times is still too low. The next segment's time is no bound either, because a replica that installs a
@@ -35,7 +45,7 @@ snapshot from one with a wrong time adds a second one after it.
 
 `SnapshotRetentionScenarioTest` simulates the absence and the return. It needs production file sizes: with the simulator's files of 4 KiB and
 seals every second, it passed without the fix. `SegmentTimeTest` and `RestoredHistoryTest` start from wrong stored times and from an owner that
-has deleted too much.
+has deleted too much. `SegmentTimeTest.keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriod` covers the time that is too late, at the storage interface.
 
 On real processes, 0.3.0 ran the absence with `key_hours` 72 and so stored the wrong time. After an upgrade, `key_hours` 24 and `history_days` 2 left 200 of 200
 recent transfers readable at every site, and their retries returned them. Without the upgrade, none was left.

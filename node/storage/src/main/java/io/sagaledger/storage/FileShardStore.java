@@ -28,7 +28,6 @@ import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
-import io.sagaledger.storage.history.TimeBounds;
 import io.sagaledger.storage.index.IndexUnavailableException;
 import io.sagaledger.storage.index.IndexView;
 import io.sagaledger.storage.index.KeyIndex;
@@ -84,14 +83,11 @@ final class FileShardStore implements ShardStore, Closeable {
         CheckpointMetadata metadata = checkpoints.getMetadata();
         RunFiles runFiles = new RunFiles(context);
         segments = SegmentFiles.open(context.directory(), context.descriptors(), context.sizes(), metadata.history());
+        Checkpoint latest = checkpoints.getLatest();
         history = new HistoryLog(
                 context,
                 segments,
-                new TimeBounds(context.timeReader())
-                        .correctSegmentEnds(
-                                metadata.history(),
-                                segments,
-                                metadata.position().timeMillis()));
+                latest == null ? metadata.history() : latest.readCorrectedHistory(context.timeReader(), segments));
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);

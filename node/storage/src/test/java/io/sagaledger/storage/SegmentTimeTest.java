@@ -3,6 +3,7 @@ package io.sagaledger.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.replica.ArchiveAccess;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ class SegmentTimeTest {
 
     SegmentTimeTest() throws IOException {
         shard.keySeconds = shard.historySeconds;
+        shard.replicas.forEach(replica -> replica.featureLevel = FeatureLevel.LEVEL_3);
         for (TestNode node : shard.cluster.nodes) {
             node.sizes = StorageSizes.DEFAULT;
         }
@@ -57,6 +59,37 @@ class SegmentTimeTest {
                 .contains(true);
         replica.loadFilters();
         assertThat(replica.isHistoryReadable(FIRST_RECENT_ENTRY)).isTrue();
+    }
+
+    /** The last record before the idle period spans pages, so the first record after the deleted segment follows that period. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriod(boolean installsSnapshot) throws IOException {
+        shard.replicas.forEach(replica -> replica.featureLevel = FeatureLevel.LEVEL_4);
+        shard.runSeconds(1, 108 - FIRST_RECENT_ENTRY);
+        shard.timeMillis += 1_000L * ABSENCE_SECONDS;
+        long idleMillis = shard.timeMillis;
+        shard.keySeconds = RETENTION_SECONDS;
+        shard.historySeconds = RETENTION_SECONDS;
+        shard.runSeconds(3, 40);
+        TestReplica replica = shard.replicas.getLast();
+
+        if (installsSnapshot) {
+            replica.node.storage.deleteShard(TestNode.SHARD);
+            replica.node.openShard();
+            replica.loadCheckpoint();
+            shard.setUrl(ArchivingShard.URL);
+            assertThat(replica.installSnapshot(0)).isTrue();
+        } else {
+            restartNodes();
+        }
+
+        long firstOffset =
+                replica.readHistory(reader -> reader.getFirstOffset()).orElseThrow();
+        assertThat(firstOffset).isGreaterThan(replica.offsets.get(100));
+        assertThat(replica.readHistory(reader -> reader.findMinOffset(idleMillis)))
+                .as("offset before which all records precede the idle period's end")
+                .contains(firstOffset);
     }
 
     /** After 1 s the segment is local, and after 10 s only the archive has it. */

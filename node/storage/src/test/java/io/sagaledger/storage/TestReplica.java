@@ -30,6 +30,9 @@ final class TestReplica {
     final TestNode node;
     List<Long> offsets;
 
+    /** The level that its checkpoints declare, or 0 for none. */
+    int featureLevel;
+
     /** From this entry on, most records also have a row. */
     private final int firstRowEntry;
 
@@ -99,6 +102,9 @@ final class TestReplica {
     boolean writeCheckpoint() {
         List<Long> state = List.copyOf(offsets);
         Snapshot snapshot = sink -> {
+            if (featureLevel > 0) {
+                sink.accept(createRecord(new byte[] {0, 0, (byte) featureLevel}));
+            }
             for (int start = 0; start < state.size(); start += OFFSETS_PER_CHUNK) {
                 ByteWriter chunk = new ByteWriter();
                 state.subList(start, Math.min(state.size(), start + OFFSETS_PER_CHUNK))
@@ -183,7 +189,8 @@ final class TestReplica {
         List<Long> state = new ArrayList<>();
         while (state.size() < position.index()) {
             ByteReader chunk = chunks.get();
-            while (chunk.hasRemaining()) {
+            // The chunk with the level is shorter than an offset.
+            while (chunk.getRemaining() >= Long.BYTES) {
                 state.add(chunk.readLong());
             }
         }

@@ -25,11 +25,19 @@ public final class RuntimeState {
     public static RuntimeState restore(int shard, FeatureLevelConfig featureLevels, Supplier<ByteReader> chunks) {
         ByteReader firstChunk = chunks.get();
         ByteReader probe = firstChunk.duplicate();
-        long cutNumber = probe.readVarLong();
-        boolean hasLevelChunk = cutNumber == 0 && probe.readVarLong() == 0;
+        boolean hasLevelChunk = skipLevelPrefix(probe);
         int featureLevel = hasLevelChunk ? probe.readVarInt() : FeatureLevel.LEVEL_1;
         featureLevels.checkSupported(featureLevel, shard, "checkpoint");
         return new RuntimeState(featureLevel, ChannelState.restore(hasLevelChunk ? chunks.get() : firstChunk, chunks));
+    }
+
+    /** Returns the level of the checkpoint that starts with {@code firstChunk}. */
+    public static int readFeatureLevel(ByteReader firstChunk) {
+        return skipLevelPrefix(firstChunk) ? firstChunk.readVarInt() : FeatureLevel.LEVEL_1;
+    }
+
+    private static boolean skipLevelPrefix(ByteReader chunk) {
+        return chunk.getRemaining() > LEVEL_CHUNK_PREFIX.length && chunk.readByte() == 0 && chunk.readByte() == 0;
     }
 
     public ChannelState getChannels() {

@@ -14,7 +14,6 @@ import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
-import io.sagaledger.storage.history.TimeBounds;
 import io.sagaledger.storage.index.OffsetRange;
 import io.sagaledger.storage.index.Run;
 import io.sagaledger.storage.index.RunFiles;
@@ -175,8 +174,7 @@ public final class SnapshotInstaller {
             Result<T> result;
             try {
                 T state = checkpoint.restoreState(parameters.restorer());
-                result = new Result<>(
-                        state, correctSegmentEnds(checkpoint.metadata()), runFiles.buildRuns(history, addedRange));
+                result = new Result<>(state, correctSegmentEnds(checkpoint), runFiles.buildRuns(history, addedRange));
             } catch (MalformedDataException | DamagedPageException | ArchiveException damage) {
                 context.reportWarning("discarding a copied snapshot: " + damage.getMessage());
                 copiedEndPage = copiedStartPage;
@@ -187,10 +185,9 @@ public final class SnapshotInstaller {
             context.postToWorker(() -> parameters.onInstalled().accept(result));
         }
 
-        private CheckpointMetadata correctSegmentEnds(CheckpointMetadata copied) {
-            HistoryState history = new TimeBounds(context.timeReader())
-                    .correctSegmentEnds(
-                            copied.history(), segments, copied.position().timeMillis());
+        private CheckpointMetadata correctSegmentEnds(Checkpoint checkpoint) {
+            CheckpointMetadata copied = checkpoint.metadata();
+            HistoryState history = checkpoint.readCorrectedHistory(context.timeReader(), segments);
             return new CheckpointMetadata(copied.position(), history, copied.stateBytes());
         }
 
