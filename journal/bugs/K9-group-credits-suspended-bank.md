@@ -13,7 +13,7 @@ if the branch opens later. The coordinator may have committed, so the shard conf
 **Cost.** The suspension, and settings changes behind it, wait for those groups to end, which takes a few commits. Such a group now fails at once instead
 of at its next verdict; the group has the suspension as its reason, and its legs have `group_failed`.
 
-The simulator's `GroupChecker` required the failed leg itself to have that reason. It now accepts a suspension as it accepts a freeze, and
+The simulator's `GroupChecker` required the failed leg itself to have that reason. Once level 4 can have been active, it accepts a suspension as it accepts a freeze, and
 also requires that the participant of that leg was suspended during the leg's life.
 
 **Tests.** `TransferGroupTest.abortsAnUndecidedGroupWithAHeldLegOfASuspendedParticipant` and `creditsNothingAfterASuspensionIsAcknowledged`.
