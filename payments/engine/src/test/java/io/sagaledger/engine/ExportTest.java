@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
@@ -23,7 +24,9 @@ import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.ExportHistory.Content;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +157,27 @@ class ExportTest {
                 .containsExactly(new ExportedBalance(SAME_SHARD_PAYEE, "payee", "EUR", 4, 25, 0));
         assertThat(readPages(payeeBank, Content.BALANCES, new TimeRange(0, startMillis + 1), null, 1))
                 .allMatch(page -> page.truncated() && page.balances().isEmpty());
+    }
+
+    @Test
+    void queuedBalancePageHoldsNoMemoryPerAccount() {
+        int accountCount = 1_000;
+        long account = 1_000_000;
+        for (int index = 0; index < accountCount; index++) {
+            account = TestCluster.findAccountId(0, account + 1);
+            cluster.createAccount(account, null, 0);
+        }
+        var request = new ExportHistory(0, Content.BALANCES, TimeRange.ALL, null, 0, accountCount, null, true);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        // The first page loads classes.
+        assertThat(cluster.submitRequest(request)).isInstanceOf(Response.ExportPage.class);
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        ApplyResult queued = cluster.getOwner(0).machine.executeRead(Principal.OPERATOR, request);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(queued).isInstanceOf(ApplyResult.BulkRead.class);
+        assertThat(allocatedBytes).isLessThan(8L * accountCount);
     }
 
     private List<ExportedBalance> readBalances(Principal caller, long timeMillis) {

@@ -69,10 +69,11 @@ final class HistoryQueries {
         Principal viewer = name == null
                 ? caller.principal()
                 : new Principal(settings.getParticipant(name).id(), 0);
+        // No budget counts the accounts of a balance page, so they are listed only when the read leaves its queue.
         return new ApplyResult.BulkRead(
                 caller.principal().participantId(),
                 request.content() == ExportHistory.Content.BALANCES
-                        ? readBalances(request, viewer)
+                        ? new ApplyResult.GenerationRead(_ -> readBalances(request, viewer))
                         : readRecords(request, viewer));
     }
 
