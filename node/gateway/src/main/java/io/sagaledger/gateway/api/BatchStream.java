@@ -29,6 +29,9 @@ import java.util.concurrent.TimeUnit;
 final class BatchStream implements ExchangeListener {
     /** Twice one node's share of 1.5 M waiting sagas, and less than a participant's default share of the node. */
     private static final int MAX_OUTSTANDING_LINES = 200_000;
+
+    /** Bounds the memory of the lines that wait to read several shards, which the caller's other requests could not use. */
+    private static final long MAX_WAITING_FAN_OUT_BYTES = 12 << 20;
     /** Limits how long a buffered batch occupies its event loop at a time, as the size of a socket read does for others. */
     private static final int MAX_BLOCKS_PER_ITERATION = 16;
 
@@ -248,6 +251,11 @@ final class BatchStream implements ExchangeListener {
         Operation operation = Operation.resolveBatchLine(fields);
         requiredBytes = ResultSize.estimateBytes(operation, fields, length, includeSteps);
         if (!reservation.hasRoom(requiredBytes)) {
+            return false;
+        }
+        if (waiting
+                && requiredBytes * context.executor().getWaitingFanOutCount(credential.principal(), exchange)
+                        > MAX_WAITING_FAN_OUT_BYTES) {
             return false;
         }
         return switch (queue.admitOperation(operation.spec().workClass(), length, source)) {

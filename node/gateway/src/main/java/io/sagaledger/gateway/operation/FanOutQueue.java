@@ -1,10 +1,14 @@
 package io.sagaledger.gateway.operation;
 
+import io.sagaledger.gateway.http.Exchange;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Bounds the shard requests of one participant's operations that read many shards at once. Admission counts such an operation as one
- * read, so a batch of them would otherwise fill the workers' queues before its cost is charged. Confined to one event loop.
+ * read, so a batch of them would otherwise fill the workers' queues before its cost is charged. The HTTP requests that have
+ * waiting operations are served round-robin, so that none waits for a whole batch. Confined to one event loop.
  */
 final class FanOutQueue {
     private static final int MAX_REQUEST_COUNT = 2_048;
@@ -14,14 +18,38 @@ final class FanOutQueue {
 
     private record Waiter(int requestCount, Runnable task) {}
 
-    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
+    /** In the order of service. No value is empty. */
+    private final SequencedMap<Exchange, ArrayDeque<Waiter>> waitersByExchange = new LinkedHashMap<>();
+
+    private int waiterCount;
     private int usedRequestCount;
     private boolean starting;
 
-    /** Runs {@code task} in arrival order, once {@code requestCount} requests fit. It must lead to one {@link #releaseRequests}. */
-    void reserveRequests(int requestCount, Runnable task) {
-        waiters.add(new Waiter(getWeight(requestCount), task));
+    /** Runs {@code task} once {@code requestCount} requests fit. Its start must lead to one {@link #releaseRequests}. */
+    void reserveRequests(Exchange exchange, int requestCount, Runnable task) {
+        waiterCount++;
+        waitersByExchange
+                .computeIfAbsent(exchange, _ -> new ArrayDeque<>(1))
+                .add(new Waiter(getWeight(requestCount), task));
         startWaiters();
+    }
+
+    /** Removes {@code task}, which must not have started. */
+    void cancelReservation(Exchange exchange, Runnable task) {
+        waiterCount--;
+        waitersByExchange.computeIfPresent(exchange, (_, waiters) -> {
+            waiters.remove(waiters.stream()
+                    .filter(waiter -> waiter.task().equals(task))
+                    .findFirst()
+                    .orElseThrow());
+            return waiters.isEmpty() ? null : waiters;
+        });
+        startWaiters();
+    }
+
+    /** Returns the number of all waiters, or 0 if {@code exchange} has none, so that every batch can enter the queue. */
+    int getWaiterCount(Exchange exchange) {
+        return waitersByExchange.containsKey(exchange) ? waiterCount : 0;
     }
 
     void releaseRequests(int requestCount) {
@@ -40,8 +68,20 @@ final class FanOutQueue {
         }
         starting = true;
         try {
-            while (!waiters.isEmpty() && usedRequestCount + waiters.element().requestCount() <= MAX_REQUEST_COUNT) {
-                Waiter waiter = waiters.remove();
+            while (!waitersByExchange.isEmpty()
+                    && usedRequestCount
+                                    + waitersByExchange
+                                            .firstEntry()
+                                            .getValue()
+                                            .element()
+                                            .requestCount()
+                            <= MAX_REQUEST_COUNT) {
+                var entry = waitersByExchange.pollFirstEntry();
+                Waiter waiter = entry.getValue().remove();
+                if (!entry.getValue().isEmpty()) {
+                    waitersByExchange.putLast(entry.getKey(), entry.getValue());
+                }
+                waiterCount--;
                 usedRequestCount += waiter.requestCount();
                 waiter.task().run();
             }

@@ -18,8 +18,11 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class OperationExecutor {
     /** Encoded once, because an overloaded node writes it 100,000 times per second. */
     public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
+
+    /** How long an operation waits in its {@link FanOutQueue}, unless it is a line of a batch that load only slows. */
+    private static final long FAN_OUT_TIMEOUT_SECONDS = 10;
 
     private final GatewayContext gateway;
     private final PayeeLookup payeeLookup;
@@ -60,6 +66,12 @@ public final class OperationExecutor {
             }
             action.run();
         });
+    }
+
+    /** Returns how many operations wait in the {@link FanOutQueue} of {@code principal}, or 0 if none of them belongs to {@code exchange}. */
+    public int getWaitingFanOutCount(Principal principal, Exchange exchange) {
+        FanOutQueue fanOuts = fanOutsByParticipantId.get(principal.participantId());
+        return fanOuts == null ? 0 : fanOuts.getWaiterCount(exchange);
     }
 
     /**
@@ -136,6 +148,8 @@ public final class OperationExecutor {
         /** The shards that the operation has reserved in its {@link FanOutQueue}, or 0. */
         private int fanOutShardCount;
 
+        private @Nullable Future<?> fanOutTimer;
+
         Execution(
                 RequestSubmitter client, Exchange exchange, Principal principal, ResultListener listener, long index) {
             this.client = client;
@@ -159,7 +173,13 @@ public final class OperationExecutor {
         @Override
         public void submitRequest(Request request) {
             reportsDuration = request.reportsDuration();
-            payeeLookup.submitRequest(client, principal, request, this);
+            if (request instanceof Request.CutQuery query) {
+                int shardCount = query.getShards(new Sharding(gateway.config().shardCount()))
+                        .size();
+                runFanOut(shardCount, () -> client.submitRequest(principal, request, this));
+            } else {
+                payeeLookup.submitRequest(client, principal, request, this);
+            }
         }
 
         @Override
@@ -178,14 +198,26 @@ public final class OperationExecutor {
                 task.run();
                 return;
             }
-            fanOutShardCount = shardCount;
-            getFanOuts().reserveRequests(shardCount, () -> {
+            Runnable startAction = () -> {
+                fanOutShardCount = shardCount;
+                if (fanOutTimer != null) {
+                    fanOutTimer.cancel(false);
+                }
                 if (exchange.isClosed()) {
                     finishOperation(Backend.OVERLOADED);
                 } else {
                     task.run();
                 }
-            });
+            };
+            getFanOuts().reserveRequests(exchange, shardCount, startAction);
+            if (fanOutShardCount == 0 && !(client instanceof RetryingSubmitter)) {
+                Runnable timeoutAction = () -> {
+                    getFanOuts().cancelReservation(exchange, startAction);
+                    finishOperation(Backend.OVERLOADED);
+                };
+                fanOutTimer =
+                        backendClient.getEventLoop().schedule(timeoutAction, FAN_OUT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
         }
 
         private FanOutQueue getFanOuts() {

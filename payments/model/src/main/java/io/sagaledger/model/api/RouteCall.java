@@ -21,7 +21,10 @@ public interface RouteCall {
     /** Ends the call. */
     void sendView(View view);
 
-    /** Runs {@code task}, which reads {@code shardCount} shards at once, when the caller's other such calls leave room until this one ends. */
+    /**
+     * Runs {@code task}, which reads {@code shardCount} shards at once, when the caller's other such calls leave room until this one ends.
+     * If that wait times out, the call ends with {@code overloaded} instead, so it must have had no effect yet.
+     */
     default void runFanOut(int shardCount, Runnable task) {
         task.run();
     }
@@ -32,11 +35,21 @@ public interface RouteCall {
      */
     default void setRestartAction(Runnable restartAction) {}
 
-    /** Submits {@code requests} together as the caller. {@code callback} gets their responses in that order, at once if there are none. */
+    /**
+     * Submits the reads {@code requests} together as the caller, through {@link #runFanOut} if there are several. {@code callback} gets
+     * their responses in that order, at once if there are none.
+     */
     default void submitRequests(List<? extends Request> requests, Consumer<List<Response>> callback) {
         if (requests.isEmpty()) {
             callback.accept(List.of());
+        } else if (requests.size() == 1) {
+            collectResponses(requests, callback);
+        } else {
+            runFanOut(requests.size(), () -> collectResponses(requests, callback));
         }
+    }
+
+    private void collectResponses(List<? extends Request> requests, Consumer<List<Response>> callback) {
         Response[] responses = new Response[requests.size()];
         int[] pendingCount = {responses.length};
         for (int index = 0; index < responses.length; index++) {

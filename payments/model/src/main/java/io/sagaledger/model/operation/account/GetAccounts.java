@@ -46,8 +46,7 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
     /** An empty {@code ids} is refused, so that a client with an empty list of ids does not get other accounts. */
     private static void executeRoute(RequestFields fields, RouteCall call) {
         if (fields.isPresent(Field.IDS)) {
-            GetAccounts query = parseFields(fields);
-            call.runFanOut(Math.min(query.accounts.length, fields.getShardCount()), () -> call.submitRequest(query));
+            call.submitRequest(parseFields(fields));
         } else {
             ListAccounts.executeRoute(fields, call);
         }
