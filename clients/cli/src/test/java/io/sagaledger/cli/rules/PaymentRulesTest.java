@@ -324,9 +324,11 @@ class PaymentRulesTest {
         setCreditVerdict(payeeBank, "pending");
         JsonNode transfer = startPendingTransfer();
         long epoch = transfer.at("/steps/0/epoch").asLong();
-        assertFields(transfer, "payee_participant: '%s'".formatted(payeeBank.name()));
+        assertFields(transfer, "payee_participant: null");
         assertFields(payeeBank.getTransfer(transfer), NOT_FOUND);
-        assertFields(submitApproval(payerBank, transfer, epoch), "state: 'approving'");
+        assertFields(
+                submitApproval(payerBank, transfer, epoch),
+                "state: 'approving', payee_participant: '%s'".formatted(payeeBank.name()));
 
         String verdict = "id: %s, type: 'approve_credit', approved: false, reason_code: 'AC04', epoch: %d";
         assertFields(payerBank.execute("submit_verdict", verdict, transfer.get("id"), epoch), FORBIDDEN);
