@@ -21,6 +21,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - With a hung archive, a refund repeats its read of 10 s two or three times.
 - Untested: reads by id through merged indexes after keys expire, rehearsals beside a live cluster, cursors after two restores, and a segment with a damaged key id.
+- A retired S3 endpoint that hangs is tried before the archive that has the copy. One unreadable object may stop the failover of uploads from a site whose downloads fail.
+- Pins that a `restore` wrote as root, or a foreign file with a numeric name in `nodes/`, may make `archive reencrypt` fail.
 - A foreign directory that the user cannot list aborts `archive reencrypt`. `backup --output` refuses a volume that has only `lost+found`.
 
 ## API and clients
@@ -28,6 +30,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A declined deposit or sweep may be visible to the payee's bank.
 - A blank line above 16 KiB shifts the later indexes of a batch. `?key=` with invalid UTF-8 matches U+FFFD. Valid times with a leap second or ten fraction digits get 400.
 - Time in the Java client's upload queue counts against `retryTimeout`. `cancel` may return true while a function runs after `applyToEither` or an intermediate `completeOnTimeout`.
+- On three starved cores, a flood of valid reads stalls an API thread for over 1 s, and other banks' freezes then get 503. 0.3.0 does the same; on eight cores neither does.
 - `AdminClient` uses only the first address of a host name.
 - HAProxy may repeat a keyed unfreeze with a new deadline after its client has left, and its repetitions after 1.1 s may amplify an overload. It refuses `?ids=` with 1,000 long ids.
 

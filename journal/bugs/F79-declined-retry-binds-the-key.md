@@ -17,7 +17,7 @@ retries, so at every level the owner holds back all payments to that shard: for 
 
 ## Cost and limits
 
-Those payments used to wait as `crediting`. A retry of an existing key to that shard gets 503 too in that time. A cluster of 0.3.0 has the bug until its upgrade is finalized.
+Those payments used to wait as `crediting`. A cluster of 0.3.0 has the bug until its upgrade is finalized.
 
 The legs of a group are still open. If the payer of a credited leg cannot pay when its lost group is retried, later retries do not debit it either, and the operator has to use `audit resolve`.
 A leg on another shard is declined only after the coordinator has bound the key, so the fix for transfers does not carry over. `GroupRecoveryTest.debitsACreditedLegOnceItsPayerCanPay` is expected to fail.

@@ -30,7 +30,7 @@ public final class Generations {
     }
 
     /** Returns whether {@code generation} may lack committed entries without any rollback. The result is arbitrary for one that 0.3.0 started. */
-    static boolean isForced(long generation) {
+    public static boolean isForced(long generation) {
         return generation % TERM_BLOCK_SIZE >= TERM_BLOCK_SIZE / 2;
     }
 }

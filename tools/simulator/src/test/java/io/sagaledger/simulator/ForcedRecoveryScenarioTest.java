@@ -3,6 +3,7 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.runtime.ApprovalBatch;
@@ -54,6 +55,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
 class ForcedRecoveryScenarioTest {
@@ -475,6 +478,92 @@ class ForcedRecoveryScenarioTest {
         readLosses();
         scenario.runFor(10 * SECOND);
         assertBalanceChanges(500, 0);
+    }
+
+    @Test
+    void releasesHoldsAfterARebootWhileThePayeesShardIsUnreachable() {
+        createHoldToIntactShard();
+        rebootWithoutIntactShards();
+
+        scenario.runFor(10 * SECOND);
+
+        assertThat(scenario.getBalance("s3n1", rolledBack)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
+    @Test
+    void freezesAnAccountAfterARebootWhileThePayeesShardIsUnreachable() {
+        CreateTransfer request = startApprovingTransfer();
+        rebootWithoutIntactShards();
+
+        scenario.runFor(5 * SECOND);
+
+        assertThat(scenario.executeRequest("s3n1", createFreeze(request.account())))
+                .isInstanceOf(Response.Account.class);
+    }
+
+    @Test
+    void answersTheRetryOfACompletedTransferWhileThePayeesShardIsUnreachable() {
+        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 30);
+        Response.Transfer original = scenario.executeTransfer("s1n2", request);
+        recoverWithoutIntactShards(isolateSurvivors());
+
+        assertThat(scenario.executeTransfer("s3n1", request).id()).isEqualTo(original.id());
+    }
+
+    @Test
+    void completesCreditedTransferAfterAForcedRecoveryAndAReboot() {
+        CreateTransfer request = startApprovingTransfer();
+        Runnable reconnect = isolateSurvivors();
+        approveTransfer(request);
+        Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
+        scenario.getNode("s1n1").startProcess();
+        scenario.runFor(10 * SECOND);
+
+        rebootNodes("s1n1", "s3n1", "s4n1", "s5n1");
+        scenario.runFor(10 * SECOND);
+        reconnectPayeeShard.run();
+
+        assertThat(readLosses().count()).isZero();
+        assertThat(findTransfer(request).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F85", withExceptions = MultipleFailuresError.class)
+    void releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard() {
+        createHoldToIntactShard();
+        long payer = scenario.createAccount(0);
+        scenario.executeTransfer("s1n2", scenario.createHold(payer, rolledBack, 400, 6_000));
+        recoverWithoutIntactShards(isolateSurvivors());
+
+        scenario.runFor(30 * SECOND);
+
+        long balance = scenario.getBalance("s3n1", payer);
+        assertAll(() -> assertThat(balance).isEqualTo(Scenario.OPENING_BALANCE));
+    }
+
+    private void createHoldToIntactShard() {
+        scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 5_000));
+        assertThat(scenario.getBalance("s3n1", rolledBack)).isLessThan(Scenario.OPENING_BALANCE);
+    }
+
+    /** One site stays away, so the rebooted nodes start a generation without an operator. */
+    private void rebootWithoutIntactShards() {
+        scenario.runFor(SECOND);
+        scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
+        scenario.getNode("s5n1").crashProcess();
+        rebootNodes("s1n1", "s2n1", "s3n1", "s4n1");
+    }
+
+    private void rebootNodes(String... names) {
+        long previousEpoch = scenario.getStatus("s3n1", 0).epoch();
+        scenario.getNodes(names).forEach(SimulatedNode::losePower);
+        scenario.runFor(SECOND);
+        scenario.getNodes(names).forEach(SimulatedNode::startProcess);
+        scenario.runFor(SECOND);
+        scenario.runUntil(
+                () -> Generations.startsGeneration(
+                        previousEpoch, scenario.getStatus("s3n1", 0).epoch()),
+                Scenario.TIMEOUT_NANOS);
     }
 
     private CreateRefund createRefund(String node, Response.Transfer original, String key, long amount) {

@@ -24,6 +24,9 @@ public interface ChannelReconciler {
      */
     boolean needsFindings(MachineRequest write, long generation, IntPredicate isUnreconciled);
 
+    /** Returns how many generations this shard has started at or after the log time {@code timeMillis}. */
+    long countGenerationsSince(long timeMillis);
+
     /** Returns, by peer, the log time from which a timer could contradict that peer's findings, or {@link #END_OF_TIME}. */
     long[] findFirstDependentDeadlines(long generation);
 

@@ -11,8 +11,8 @@ import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyDeduplicator {
     private final OwnerPorts ports;
     private final EntryBuilder entry;
-    private final Predicate<ForwardedWrite> isFenced;
+    private final Function<ForwardedWrite, @Nullable ForwardRefusal> ownerCheck;
     private final Runnable onLookupFailed;
     private final LongPredicate historyFilter;
     private final ReservedHashes reservedHashes = new ReservedHashes();
@@ -43,9 +43,13 @@ final class KeyDeduplicator {
         }
     }
 
-    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry, Predicate<ForwardedWrite> isFenced, Runnable onLookupFailed) {
+    KeyDeduplicator(
+            OwnerPorts ports,
+            EntryBuilder entry,
+            Function<ForwardedWrite, @Nullable ForwardRefusal> ownerCheck,
+            Runnable onLookupFailed) {
         this.onLookupFailed = onLookupFailed;
-        this.isFenced = isFenced;
+        this.ownerCheck = ownerCheck;
         this.ports = ports;
         this.entry = entry;
         historyFilter = ports.store()::mightContain;
@@ -124,8 +128,9 @@ final class KeyDeduplicator {
 
     private @Nullable ForwardRefusal checkNewWrite(ForwardedWrite forwarded) {
         // A fence can arrive while the key is read from the history.
-        if (isFenced.test(forwarded)) {
-            return ForwardRefusal.UNAVAILABLE;
+        ForwardRefusal refusal = ownerCheck.apply(forwarded);
+        if (refusal != null) {
+            return refusal;
         }
         return ports.hasCapacity(forwarded, hashesInLogOrder.size() - appliedKeyCount)
                 ? checkDestination(forwarded.write())

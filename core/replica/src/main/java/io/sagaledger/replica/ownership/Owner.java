@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
@@ -64,6 +65,7 @@ final class Owner implements CallOwner {
     private long nextProposalNanos = Long.MIN_VALUE;
     private long proposedCutNumber;
     private int proposedFeatureLevel;
+    private boolean reconciliationTimedOut;
     private boolean active = true;
 
     Owner(HostContext context, OwnerPorts ports, StorageFaultReporter storageFaults, long epoch) {
@@ -76,8 +78,8 @@ final class Owner implements CallOwner {
         nextAcknowledgementNanosBySource =
                 new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
-        this.keys = new KeyDeduplicator(ports, entry, this::isFenced, storageFaults::recordFailedLookup);
-        reconciliation = new ReconciliationGuard(ports);
+        this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults::recordFailedLookup);
+        reconciliation = new ReconciliationGuard(ports, epoch);
         activateRequiredFeatureLevel();
     }
 
@@ -137,11 +139,13 @@ final class Owner implements CallOwner {
     }
 
     private void admitWrite(ForwardedWrite forwarded, long keyHash) {
+        boolean keyed = forwarded.write().getIdempotency() == Idempotency.KEYED;
+        // A retry of a stored key changes nothing, so a keyed write is checked once its key is known to be unused.
+        ForwardRefusal refusal = keyed ? null : checkNewWrite(forwarded);
         if (mayHaveLostSettings() || isFenced(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
-        } else if (reconciliation.blocksWrite(forwarded.write())) {
-            boolean timedOut = context.getNowNanos() - startNanos >= RECONCILIATION_TIMEOUT_NANOS;
-            ports.refuseWrite(forwarded, timedOut ? ForwardRefusal.DESTINATION_BLOCKED : ForwardRefusal.UNAVAILABLE);
+        } else if (refusal != null) {
+            ports.refuseWrite(forwarded, refusal);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (isStorageBehind(forwarded.write())) {
@@ -149,7 +153,7 @@ final class Owner implements CallOwner {
             ports.refuseWrite(
                     forwarded,
                     storageFaults.isHandoverExpected() ? ForwardRefusal.UNAVAILABLE : ForwardRefusal.OVERLOADED);
-        } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
+        } else if (keyed) {
             keys.appendWriteOrRetry(forwarded, keyHash);
         } else if (!ports.hasCapacity(forwarded, 0)) {
             ports.refuseWrite(forwarded, ForwardRefusal.NO_CAPACITY);
@@ -172,6 +176,16 @@ final class Owner implements CallOwner {
     private boolean isFenced(ForwardedWrite forwarded) {
         Map.Entry<Long, Long> fence = fences.isEmpty() ? null : fences.floorEntry(forwarded.requestId());
         return fence != null && forwarded.requestId() < fence.getValue();
+    }
+
+    private @Nullable ForwardRefusal checkNewWrite(ForwardedWrite forwarded) {
+        if (isFenced(forwarded)) {
+            return ForwardRefusal.UNAVAILABLE;
+        }
+        if (!reconciliation.blocksWrite(forwarded.write())) {
+            return null;
+        }
+        return reconciliationTimedOut ? ForwardRefusal.DESTINATION_BLOCKED : ForwardRefusal.UNAVAILABLE;
     }
 
     /** Finishing admitted work comes before admitting more. */
@@ -248,7 +262,8 @@ final class Owner implements CallOwner {
     }
 
     void onTick() {
-        if (reconciliation.removeReconciledPeers()) {
+        reconciliationTimedOut = context.getNowNanos() - startNanos >= RECONCILIATION_TIMEOUT_NANOS;
+        if (reconciliation.removeReconciledPeers(reconciliationTimedOut)) {
             List<MachineRequest> writes = blockedWrites;
             blockedWrites = new ArrayList<>();
             writes.forEach(this::addInternalWrite);

@@ -1,5 +1,7 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.consensus.Generations;
+import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -15,26 +17,37 @@ final class ReconciliationGuard {
 
     private final OwnerPorts ports;
     private final BitSet unreconciledPeers = new BitSet();
+
+    /** The peers that are awaited without a timeout. An unforced generation loses entries only if two disks were rolled back undetectably. */
+    private final BitSet requiredPeers = new BitSet();
+
     private final long generation;
     private final long[] firstDeadlineMillisByPeer;
 
-    ReconciliationGuard(OwnerPorts ports) {
+    ReconciliationGuard(OwnerPorts ports, long epoch) {
         this.ports = ports;
         ChannelSuspensions suspensions = getSuspensions();
         int firstPeer = suspensions.findSuspendedPeer(0);
         generation = firstPeer < 0 ? 0 : suspensions.getPosition(firstPeer).generation();
         for (int peer = firstPeer; generation > 0 && peer >= 0; peer = suspensions.findSuspendedPeer(peer + 1)) {
-            unreconciledPeers.set(peer);
+            requiredPeers.set(peer, mayFollowForcedRecovery(suspensions.getPosition(peer)));
+            unreconciledPeers.set(peer, requiredPeers.get(peer) || generation == epoch);
         }
         firstDeadlineMillisByPeer =
-                generation == 0 ? new long[0] : getReconciler().findFirstDependentDeadlines(generation);
+                unreconciledPeers.isEmpty() ? new long[0] : getReconciler().findFirstDependentDeadlines(generation);
     }
 
-    /** Returns whether a peer has been reconciled since the previous call. */
-    boolean removeReconciledPeers() {
+    /** A position has only the newest generation, so any earlier one within the same suspension counts as forced. */
+    private boolean mayFollowForcedRecovery(ChannelPosition position) {
+        return Generations.isForced(generation)
+                || getReconciler().countGenerationsSince(position.divergenceMillis()) > 1;
+    }
+
+    /** Returns whether the wait for a peer has ended since the previous call. After the timeout, only the required peers are awaited. */
+    boolean removeReconciledPeers(boolean timedOut) {
         boolean removed = false;
         for (int peer = unreconciledPeers.nextSetBit(0); peer >= 0; peer = unreconciledPeers.nextSetBit(peer + 1)) {
-            if (!getSuspensions().isSuspended(peer)) {
+            if (!getSuspensions().isSuspended(peer) || (timedOut && !requiredPeers.get(peer))) {
                 unreconciledPeers.clear(peer);
                 removed = true;
             }

@@ -61,6 +61,13 @@ public final class PaymentReconciler implements ChannelReconciler {
     }
 
     @Override
+    public long countGenerationsSince(long timeMillis) {
+        return state.losses.getTotals().gaps().stream()
+                .filter(gap -> gap.endMillis() >= timeMillis)
+                .count();
+    }
+
+    @Override
     public long[] findFirstDependentDeadlines(long generation) {
         return new UnreconciledSagas(state, generation).findFirstDeadlines();
     }
