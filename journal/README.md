@@ -7,6 +7,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [One file per bug](bugs/README.md)
 - [Leads and weak checks](leads.md)
+- [What the fixes of 0.4.0 cost](fix-costs.md)
 
 ## Payments
 

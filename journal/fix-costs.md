@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost
+
+Each [bug's file](bugs/README.md) has the cost of its own fix. This run compared 0.3.0 with commit 5d1bb9ad, which has most of them, three times in turn on one 32-core virtual machine:
+
+```sh
+bin/sagaledger bench --workload peak --accounts 1000000 --rate 60000 --duration-s 40
+```
+
+| Median (range) | 0.3.0 | 5d1bb9ad |
+|---|---|---|
+| p50, ms | 333 (294 to 347) | 301 (298 to 303) |
+| p99, ms | 469 (407 to 511) | 414 (414 to 433) |
+| CPU seconds of the whole command | 1,979 (1,947 to 2,106) | 2,040 (2,039 to 2,139) |
+| Bytes written per transfer and replica | 616 (561 to 673) | 718 (711 to 965) |
+
+No run had a failed request or a violation. The two slow runs of 0.3.0 had 9 to 10 cores of CPU steal, and the other four had 4 to 5, so the latencies show no gain.
+The additional writes are unexplained; the retained bytes were 83 to 84 in both.
