@@ -208,12 +208,12 @@ final class Recovery {
         boolean permitted = forced
                 || (quorum == RecoveryQuorum.PROBABLE
                         && node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos()));
-        // A probable quorum needs no further reply, whereas a forced one can lose what a silent peer has.
+        // A probable quorum needs no further reply, whereas a forced one can lose what a silent or stalled peer has.
         boolean repliesTimedOut =
                 quorum == RecoveryQuorum.PROBABLE && node.time.hasElapsed(phaseStartNanos, STARTING_SITE_TIMEOUT_NANOS);
         return permitted
                 && replies.size() + 1 >= QUORUM_SIZE
-                && (repliesTimedOut || IntStream.range(0, SITE_COUNT).noneMatch(this::isReplyExpected));
+                && (repliesTimedOut || IntStream.range(0, SITE_COUNT).noneMatch(site -> isReplyExpected(site, quorum)));
     }
 
     private long getAbsentSiteTimeoutNanos() {
@@ -222,11 +222,11 @@ final class Recovery {
         return starting ? STARTING_SITE_TIMEOUT_NANOS : ABSENT_SITE_TIMEOUT_NANOS;
     }
 
-    private boolean isReplyExpected(int site) {
+    private boolean isReplyExpected(int site, RecoveryQuorum quorum) {
         ReplicaSummary summary = state.members.getSummary(site);
         return !replies.containsKey(site)
                 && summary != null
-                && summary.health() != Health.DISK_STALLED
+                && (quorum != RecoveryQuorum.PROBABLE || summary.health() != Health.DISK_STALLED)
                 && state.members.isConnected(site);
     }
 

@@ -290,6 +290,48 @@ class GenerationTest {
                 && !members.getFirst().statuses.get(0).recovering());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 60_000})
+    void keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery(int stallMillis) {
+        LogPosition acknowledged = forceRecoveryBesideStalledSurvivor();
+        cluster.runFor(stallMillis);
+
+        members.getFirst().diskStalledUntilMillis = 0;
+
+        checkProgress();
+        assertThat(members).allMatch(node -> node.fencedReplicas.isEmpty());
+        assertThat(members.getLast().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
+                .map(EntryId::of)
+                .contains(EntryId.of(acknowledged));
+    }
+
+    @Test
+    void finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped() {
+        forceRecoveryBesideStalledSurvivor();
+        cluster.runFor(30_000);
+        assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
+
+        members.getFirst().crashProcess();
+        cluster.checker.allowsLoss = true;
+
+        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
+        cluster.commitEntries(0, 1);
+    }
+
+    /** Returns a committed entry that only site 0, whose syncs hang, still has. Site 1 is stale, and the others have lost their disks. */
+    private LogPosition forceRecoveryBesideStalledSurvivor() {
+        cluster.isolateNodes(1);
+        cluster.commitEntries(0, 20);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        members.getFirst().restartWithDisk(members.getFirst().disk, DiskState.UNVERIFIED);
+        members.getFirst().diskStalledUntilMillis = Long.MAX_VALUE;
+        members.subList(2, 5).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
+        cluster.healNetwork();
+        cluster.runFor(6_000);
+        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        return acknowledged;
+    }
+
     /** The absent sites crash before they record the commit. With a short delay, they return before the generation has committed. */
     @ParameterizedTest
     @ValueSource(ints = {600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 5_000})

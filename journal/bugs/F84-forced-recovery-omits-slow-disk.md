@@ -1,0 +1,25 @@
+# F84: A forced recovery discards the writes of a survivor with a slow disk
+
+Found by a model acting as an independent tester. 0.3.0 has the bug.
+
+## How it showed
+
+Three disks were lost and a fourth site was stale. The fifth had every write, and its syncs succeeded after 3 s. `cluster force-recovery` finished without that site, set its
+replicas aside, and lost all 20 acknowledged transfers.
+
+## Cause
+
+`Recovery.isReplyExpected` omitted a connected peer that reported `disk_stalled`, which takes 2 s without a sync. That is safe if the replies form a probable quorum, but a forced
+recovery has none.
+
+## Fix
+
+Only a probable quorum omits a stalled peer, so [F17](F17-hung-disk-blocks-recovery.md) stays fixed. A forced recovery waits for the peer without a timeout, because no timeout tells a slow disk from a hung one.
+
+## Cost
+
+A disk that hangs for good blocks a forced recovery until the operator stops its node, as the runbook says. A recovering node of 0.3.0 still omits the peer.
+
+## Tests
+
+In `GenerationTest`: `keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery` and `finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped`.
