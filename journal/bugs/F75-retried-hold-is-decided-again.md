@@ -19,3 +19,11 @@ A cluster of 0.3.0 has the bug until its upgrade is finalized. [F79](F79-decline
 ## Test
 
 `LossTest.completesTheRetryOfACapturedHoldWithTheCapturedAmount`.
+
+## Second attempt
+
+Found by a model acting as an independent tester. A hold of 10,000 was captured with 55, and its payer spent 1 of the rest. With a balance of 9,999, the retry got 409 `insufficient_funds`,
+because it checked and held the amount of the request before it released the rest.
+
+The retry now checks the funds and the limits for the credited amount and its fee, and holds only those, so its account entries have no `release`. Its record keeps the amount of the request.
+The test is `LossTest.needsOnlyTheCapturedAmountAndItsFeeForTheRetryOfAHold`.

@@ -83,6 +83,32 @@ class LossTest {
     }
 
     @Test
+    void needsOnlyTheCapturedAmountAndItsFeeForTheRetryOfAHold() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(0, 1_000)));
+        CreateTransfer hold = createRequest("key", PAYEE, 900, true);
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(new AcceptHold(cluster.runSaga(hold).id(), 30));
+        recoverCluster(rollback);
+        cluster.submitRequest(new Withdraw(PAYER, "withdrawal", 968));
+        assertProblem(cluster.submitRequest(hold), ErrorCode.INVALID_STATE);
+        cluster.submitRequest(new Deposit(PAYER, "deposit", 1));
+
+        Response.Transfer retry = cluster.runSaga(hold);
+
+        assertThat(retry)
+                .extracting(
+                        Response.Transfer::state,
+                        Response.Transfer::amount,
+                        Response.Transfer::capturedAmount,
+                        Response.Transfer::fee)
+                .containsExactly(TransferState.COMPLETED, 900L, 30L, 3L);
+        assertThat(cluster.runSaga(hold)).isEqualTo(retry);
+        cluster.assertBalances(PAYER, 0, 0);
+        cluster.assertBalances(PAYEE, 1_030, 0);
+        assertThat(readLosses().count()).isZero();
+    }
+
+    @Test
     void leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay() {
         loseTransfer(PAYER_SHARD);
         cluster.submitRequest(new Withdraw(PAYER, "withdrawal", 990));

@@ -7,6 +7,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -63,6 +64,11 @@ public final class LostDebits {
         Loss loss = SurvivingCredits.findLoss(saga, Loss.State.OPEN, state.losses, state.context);
         if (loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)) {
             return null;
+        }
+        long creditedAmount = loss.transfer().amount();
+        if (creditedAmount < saga.getAmount()) {
+            saga.unheldAmount = saga.getAmount() - creditedAmount;
+            saga.setFee(Money.calculateFee(saga.getFeeSchedule(), creditedAmount));
         }
         Reason refusal = engine.startAtStep(saga, Step.Name.CREDIT);
         if (refusal == null) {

@@ -28,6 +28,9 @@ public final class Saga extends TransferRecord {
     /** The payer, once its hold is settled. The settle entry follows the transfer's record, to which it points. */
     public @Nullable Account settledPayer;
 
+    /** The part of the amount that is never held, because the saga retries a partly captured hold and ends in its first commit. */
+    public long unheldAmount;
+
     int slot = SlotTable.NO_SLOT;
 
     /** The length of the details in the table. Details only grow, so another length means that they have changed. */
@@ -69,6 +72,7 @@ public final class Saga extends TransferRecord {
         request = null;
         startedByOperator = false;
         settledPayer = null;
+        unheldAmount = 0;
     }
 
     public SagaDefinition getDefinition() {
@@ -135,8 +139,12 @@ public final class Saga extends TransferRecord {
         return getDefinition().isBeforePivot(getStepIndex());
     }
 
+    public long getHeldAmountWithoutFee() {
+        return getAmount() - unheldAmount;
+    }
+
     public long getHeldAmount() {
-        return getAmount() + getFee();
+        return getHeldAmountWithoutFee() + getFee();
     }
 
     /** Returns whether the saga is in flight and waits for a step of {@code kind}. */

@@ -27,7 +27,8 @@ public final class CheckPayerStep {
         Reason refusal = payer.checkDebit(saga.getHeldAmount(), ignoreFreeze);
         if (refusal == null
                 && saga.getDefinition().isMetered()
-                && payer.exceedsLimits(saga.getAmount(), context.getStamp().timeMillis())) {
+                && payer.exceedsLimits(
+                        saga.getHeldAmountWithoutFee(), context.getStamp().timeMillis())) {
             return Reason.LIMIT_EXCEEDED;
         }
         if (refusal == null

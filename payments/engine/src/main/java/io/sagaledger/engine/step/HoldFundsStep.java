@@ -19,7 +19,8 @@ public final class HoldFundsStep {
         Account payer = context.getAccount(saga.getPayer());
         payer.holdFunds(saga.getHeldAmount());
         if (saga.getDefinition().isMetered()) {
-            payer.addDailyUsage(saga.getAmount(), context.getStamp().timeMillis());
+            payer.addDailyUsage(
+                    saga.getHeldAmountWithoutFee(), context.getStamp().timeMillis());
         }
         context.history().appendEntry(payer, AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.getId());
         return StepResult.Progress.DONE;

@@ -17,10 +17,13 @@ public final class SettleStep {
     private SettleStep() {}
 
     private static StepResult settleHold(Saga saga, StepContext context) {
-        if (saga.getCapturedAmount() < saga.getAmount()) {
+        if (saga.getCapturedAmount() < saga.getHeldAmountWithoutFee()) {
             long chargedFee = Money.calculateFee(saga.getFeeSchedule(), saga.getCapturedAmount());
             HoldFundsStep.releaseFunds(
-                    saga, context, saga.getAmount() - saga.getCapturedAmount(), saga.getFee() - chargedFee);
+                    saga,
+                    context,
+                    saga.getHeldAmountWithoutFee() - saga.getCapturedAmount(),
+                    saga.getFee() - chargedFee);
             saga.setFee(chargedFee);
         }
         Account payer = context.getAccount(saga.getPayer());
