@@ -101,12 +101,38 @@ class NodeRemovalTest {
         assertThat(copyCountsAtRemoval).containsExactly(0);
     }
 
+    @Test
+    void failsWithoutRemovingTheSourceIfTheDestinationOfItsCopyIsDead() {
+        deadNodes = Set.of("s1n1");
+        // The copy ends eventually, so that a command without a timeout fails this test instead of blocking it.
+        remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 4);
+
+        assertThat(runCommand("remove-node s1n2")).isEqualTo(1);
+
+        assertThat(copyCountsAtRemoval).isEmpty();
+        assertThat(destinationsByShard).containsExactly(Map.entry(COPIED_SHARD, "s1n1"));
+    }
+
+    @Test
+    void keepsWaitingForADestinationWithinTheRetryTimeout() {
+        deadNodes = Set.of("s1n1");
+        remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 4);
+
+        assertThat(runCommand("remove-node s1n2", 100)).isZero();
+
+        assertThat(copyCountsAtRemoval).containsExactly(0);
+    }
+
     private int runCommand(String command) {
+        return runCommand(command, 0);
+    }
+
+    private int runCommand(String command, int retryTimeoutSeconds) {
         List<String> arguments = new ArrayList<>(List.of(("cluster " + command).split(" ")));
         arguments.addAll(List.of(
                 "--cluster=" + directory,
                 "--url=http://127.0.0.1:" + server.getAddress().getPort(),
-                "--retry-timeout-s=0"));
+                "--retry-timeout-s=" + retryTimeoutSeconds));
         return Main.executeCommand(arguments.toArray(String[]::new));
     }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/cluster}. They are idempotent, so they are retried across nodes. */
@@ -57,6 +56,11 @@ final class ClusterApi implements AutoCloseable {
             List<String> authorities,
             @Nullable String reloadError) {}
 
+    @FunctionalInterface
+    interface PlacementCondition {
+        boolean test(Placement placement) throws IOException;
+    }
+
     private final AdminClient admin;
     private final String scheme;
 
@@ -66,7 +70,7 @@ final class ClusterApi implements AutoCloseable {
     }
 
     /** Polls until a node has a placement of at least {@code minVersion} that satisfies {@code condition}. */
-    Placement awaitPlacement(long minVersion, Predicate<Placement> condition) throws IOException, InterruptedException {
+    Placement awaitPlacement(long minVersion, PlacementCondition condition) throws IOException, InterruptedException {
         while (true) {
             Placement placement = getPlacement();
             if (placement.version() >= minVersion && condition.test(placement)) {

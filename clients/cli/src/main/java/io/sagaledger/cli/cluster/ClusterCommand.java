@@ -167,7 +167,8 @@ public final class ClusterCommand {
         ClusterDirectory.Change change = new ClusterDirectory(connection.getClusterDirectory()).prepareRemoval(nodeId);
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             if (findNode(client, node).isPresent()) {
-                MoveRunner runner = new MoveRunner(client, options.concurrency);
+                MoveRunner runner = new MoveRunner(
+                        client, options.concurrency, connection.createConfig().retryTimeout());
                 // The plan omits a shard whose voter has switched, although its copy from an earlier run may be
                 // unfinished.
                 runner.runMoves(client.getPlacement().moves().stream()

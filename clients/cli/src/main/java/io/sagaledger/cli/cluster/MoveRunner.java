@@ -2,11 +2,14 @@ package io.sagaledger.cli.cluster;
 
 import io.sagaledger.consensus.NodeIds;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
 final class MoveRunner {
@@ -14,14 +17,23 @@ final class MoveRunner {
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
     private final Set<String> probedDestinations = new HashSet<>();
+    private final @Nullable Duration destinationTimeout;
+    private final Map<String, Long> firstFailureNanosByNode = new HashMap<>();
     private long version;
 
+    /** Creates a runner that waits indefinitely for a destination that does not answer. */
     MoveRunner(ClusterApi client, int maxConcurrentMoves) {
+        this(client, maxConcurrentMoves, null);
+    }
+
+    /** Creates a runner that fails if the destination of an unfinished move does not answer for {@code destinationTimeout}. */
+    MoveRunner(ClusterApi client, int maxConcurrentMoves, @Nullable Duration destinationTimeout) {
         if (maxConcurrentMoves < 1) {
             throw new IllegalArgumentException("--concurrency=%d must be positive".formatted(maxConcurrentMoves));
         }
         this.client = client;
         this.maxConcurrentMoves = maxConcurrentMoves;
+        this.destinationTimeout = destinationTimeout;
     }
 
     /** Runs {@code moves}, one site at a time. */
@@ -57,12 +69,13 @@ final class MoveRunner {
     }
 
     private void awaitMoves(int maxRemainingCount) throws IOException, InterruptedException {
-        ClusterApi.Placement placement = client.awaitPlacement(
-                version,
-                candidate -> destinationsByShard.keySet().stream()
-                                .filter(shard -> isMoving(candidate, shard))
-                                .count()
-                        <= maxRemainingCount);
+        ClusterApi.Placement placement = client.awaitPlacement(version, candidate -> {
+            if (listMovingShards(candidate).size() <= maxRemainingCount) {
+                return true;
+            }
+            checkDestinations(candidate);
+            return false;
+        });
         for (int shard : List.copyOf(destinationsByShard.keySet())) {
             if (!isMoving(placement, shard)) {
                 String destination = destinationsByShard.remove(shard);
@@ -74,6 +87,36 @@ final class MoveRunner {
                 }
             }
         }
+    }
+
+    /** Throws if the destination of an unfinished move has exceeded {@link #destinationTimeout}. Only it can end the move. */
+    private void checkDestinations(ClusterApi.Placement placement) throws IOException {
+        if (destinationTimeout == null) {
+            return;
+        }
+        for (ClusterApi.Node node : placement.nodes()) {
+            List<Integer> shards = listMovingShards(placement).stream()
+                    .filter(shard -> node.id().equals(destinationsByShard.get(shard)))
+                    .toList();
+            if (shards.isEmpty() || client.findLocalState(node).isPresent()) {
+                firstFailureNanosByNode.remove(node.id());
+                continue;
+            }
+            long firstFailureNanos = firstFailureNanosByNode.computeIfAbsent(node.id(), _ -> System.nanoTime());
+            if (System.nanoTime() - firstFailureNanos >= destinationTimeout.toNanos()) {
+                throw new IOException(
+                        ("node=%s has not answered for %d s, so the moves of shards=%s to it are unfinished. "
+                                        + "Start it, or run `cluster move-shard SHARD NODE` for each with a running node of its site. "
+                                        + "Then repeat this command")
+                                .formatted(node.id(), destinationTimeout.toSeconds(), shards));
+            }
+        }
+    }
+
+    private List<Integer> listMovingShards(ClusterApi.Placement placement) {
+        return destinationsByShard.keySet().stream()
+                .filter(shard -> isMoving(placement, shard))
+                .toList();
     }
 
     private boolean isMoving(ClusterApi.Placement placement, int shard) {
