@@ -17,3 +17,17 @@ Rewriting the former archives in the same run was rejected: the catalogs in a co
 ## Test
 
 `ContinuousBackupTest.requiresOldKeysWhileAFormerArchiveHasHistoryUnderThem`.
+
+## Second attempt
+
+A gap in that fix was found by a model acting as an independent tester. `archive_url` went from A to B, the nodes restarted, and it returned to A. `archive reencrypt` then exited with 0
+without naming B, and after the removal of the old key, 200 of 200 reads got 424.
+
+Only a map in the node's memory recorded that it had left A. Without it, the uploader continued the old chain in A, whose base's catalog lacked B.
+
+The uploader now compares two durable values: the shard's replicated catalog, and the catalog in the newest base. A base is due if the former has an archive that the latter lacks, or
+later history in one. The map is gone. A shard with a former archive reads one more checkpoint footer at each listing of its chain. No format changes.
+
+The command still sees only the archive, so it cannot know of B between the return and the new base. That takes seconds, unless more than 512 MiB of a shard's history must be uploaded first.
+
+The test is `ShardUploaderTest.uploadsOneBaseAfterEachUseOfAnotherArchive`.

@@ -9,6 +9,7 @@ import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -83,6 +84,9 @@ public interface ShardStore extends HistoryWriter {
 
     /** Returns the size of the newest history pages, which this cluster has not archived at {@code url}. */
     long countUnarchivedBytes(String url);
+
+    /** Maps the URL of each archive that the shard has used, except {@code url}, to the end page of its history there, or to 0. */
+    Map<String, Long> computeFormerEndPages(String url);
 
     /** Returns whether the latest checkpoint no longer verifies, so that the replica must write another. */
     boolean isCheckpointDamaged();

@@ -42,6 +42,7 @@ import io.sagaledger.storage.task.ShardContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -341,6 +342,11 @@ final class FileShardStore implements ShardStore, Closeable {
     public long countUnarchivedBytes(String url) {
         long firstPage = Math.max(expiry.findFirstKeptPage(), archiver.getUploadedEndPage(url));
         return (Pages.getPage(history.createLocalView().getStreamEndOffset()) - firstPage) * Pages.PAGE_BYTES;
+    }
+
+    @Override
+    public Map<String, Long> computeFormerEndPages(String url) {
+        return history.getCatalog().computeFormerEndPages(url);
     }
 
     @Override

@@ -93,7 +93,8 @@ public final class BackupSource {
                 state.get().getPosition(),
                 getCutNumber(),
                 cutTimeMillis,
-                store.countUnarchivedBytes(archiveUrl));
+                store.countUnarchivedBytes(archiveUrl),
+                store.computeFormerEndPages(archiveUrl));
     }
 
     /** Exports the present state. The caller closes the export. */

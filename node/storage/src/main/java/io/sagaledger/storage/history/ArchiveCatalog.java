@@ -4,7 +4,9 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,15 @@ public record ArchiveCatalog(
 
         return new ArchiveCatalog(version, bounds, List.copyOf(latest), roots, firstMergeablePage, null)
                 .discardUnreleasedSegments();
+    }
+
+    /** Maps the URL of each location, except {@code currentUrl}, to the highest end page of the roots there, or to 0. */
+    public Map<String, Long> computeFormerEndPages(String currentUrl) {
+        Map<String, Long> endPagesByUrl = new HashMap<>();
+        locations.forEach(location -> endPagesByUrl.put(location.url(), 0L));
+        roots.forEach(root -> endPagesByUrl.merge(root.location().url(), root.endPage(), Math::max));
+        endPagesByUrl.remove(currentUrl);
+        return endPagesByUrl;
     }
 
     public ArchiveCatalog addSegment(ArchivedRange segment) {

@@ -14,7 +14,6 @@ import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -88,8 +87,6 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Map<Integer, Long> roleStartMillisByShard = new ConcurrentHashMap<>();
     /** The last recovery points of ended roles. At the start of an outage, a role moves to nodes that have not noticed it yet, and returns. */
     private final Map<Integer, Long> formerCutMillisByShard = new ConcurrentHashMap<>();
-    /** The log time at which this node last stopped using each URL. */
-    private final Map<String, Long> endMillisByUrl = new HashMap<>();
 
     private volatile Retention retention = Retention.DEFAULT;
     private volatile long nextCutNanos = System.nanoTime();
@@ -181,9 +178,6 @@ public final class ContinuousBackup implements AutoCloseable {
         if (Objects.equals(url, newUrl)) {
             return;
         }
-        if (url != null) {
-            endMillisByUrl.put(url, logClock.getAsLong());
-        }
         url = newUrl;
         close();
         roleStartMillisByShard.clear();
@@ -226,10 +220,9 @@ public final class ContinuousBackup implements AutoCloseable {
                         shard, archive.url(), threads.workers.get(topology.getWorker(shard)), threads.consensus),
                 description,
                 history,
+                base -> BaseObjects.readCatalog(objects, base).computeFormerEndPages(archive.url()),
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
-        // The catalog of a base from an earlier use of this URL lacks the archives that were used since.
-        uploader.reportLoss(endMillisByUrl.getOrDefault(archive.url(), 0L));
         var scrubber = new BackupScrubber(objects, uploader::reportLoss, scrubbedBytes::add);
         return new ShardJobs(
                 uploader,

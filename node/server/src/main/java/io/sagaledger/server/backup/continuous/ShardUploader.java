@@ -7,9 +7,11 @@ import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +55,8 @@ final class ShardUploader {
         final AtomicLong logBytes = new AtomicLong();
         volatile @Nullable BaseName base;
         volatile long checkpointBytes;
+        /** What the catalog of {@code base} is known to have of {@link BackupPosition#formerEndPages}. */
+        volatile Map<String, Long> formerEndPages = Map.of();
         /** Equals {@code base} if the newest cut needs a lost object. */
         volatile @Nullable BaseName lostBase;
         /** Whether no log is uploaded before a base, because a restore would combine it with an outdated configuration. */
@@ -82,6 +86,7 @@ final class ShardUploader {
     private final ReplicaAccess replica;
     private final BackupManifest description;
     private final BaseHistoryMonitor history;
+    private final IOFunction<BaseName, Map<String, Long>> formerEndPagesReader;
     private final long minCutIntervalMillis;
     private final LongConsumer onBytesUploaded;
     private volatile @Nullable ChainEnd chainEnd;
@@ -100,12 +105,14 @@ final class ShardUploader {
             ReplicaAccess replica,
             BackupManifest description,
             BaseHistoryMonitor history,
+            IOFunction<BaseName, Map<String, Long>> formerEndPagesReader,
             Duration minCutInterval,
             LongConsumer onBytesUploaded) {
         this.objects = objects;
         this.replica = replica;
         this.description = description;
         this.history = history;
+        this.formerEndPagesReader = formerEndPagesReader;
         this.minCutIntervalMillis = minCutInterval.toMillis();
         this.onBytesUploaded = onBytesUploaded;
     }
@@ -263,12 +270,23 @@ final class ShardUploader {
         }
         var end = new ChainEnd(position, chain.getLastIndex(), chain.getCutNumber(Long.MAX_VALUE));
         end.base = chain.base();
+        end.formerEndPages = position.formerEndPages().isEmpty() ? Map.of() : readFormerEndPages(chain.base());
         end.listedCutMillis = cutMillis;
         end.checkpointBytes = BaseObjects.countCheckpointBytes(manifest);
         end.lastKey =
                 chain.logs().isEmpty() ? null : objects.getLogKey(chain.logs().getLast());
         end.logBytes.set(chain.logs().stream().mapToLong(LogName::sizeBytes).sum());
         return end;
+    }
+
+    /** Returns an empty map, which causes a new base, if the catalog of {@code base} is unreadable. */
+    private Map<String, Long> readFormerEndPages(BaseName base) {
+        try {
+            return formerEndPagesReader.apply(base);
+        } catch (IOException error) {
+            LOG.warn("Cannot read the catalog in the newest base of shard={}: {}", objects.shard(), error.getMessage());
+            return Map.of();
+        }
     }
 
     /** Returns null if the store answers, and an object of {@code base} is missing or unreadable. */
@@ -335,12 +353,19 @@ final class ShardUploader {
         }
         BaseName base = end.base;
         return base == null
+                || lacksFormerHistory(end, position)
                 || (base.equals(end.lostBase)
                         && history.mayReplace(base, position.applied().timeMillis()))
                 || end.logBytes.get()
                         >= MIN_LOG_BYTES_PER_BASE
                                 + LOG_BYTES_PER_BASE_BYTE * (end.checkpointBytes + position.unarchivedBytes())
                 || position.applied().timeMillis() - base.timeMillis() >= MAX_BASE_AGE.toMillis();
+    }
+
+    /** {@link ArchiveReencryption} finds the former archives in the newest base, which can precede their use if {@code archive_url} has returned. */
+    private static boolean lacksFormerHistory(ChainEnd end, BackupPosition position) {
+        return position.formerEndPages().entrySet().stream()
+                .anyMatch(former -> former.getValue() > end.formerEndPages.getOrDefault(former.getKey(), -1L));
     }
 
     /** Uploads a base if one is due, and then deletes what only cuts older than {@code retention} need. */
@@ -361,6 +386,7 @@ final class ShardUploader {
             onBytesUploaded.accept(manifest.countFileBytes());
             end.checkpointBytes = BaseObjects.countCheckpointBytes(manifest);
             end.logBytes.addAndGet(-replacedLogBytes);
+            end.formerEndPages = export.getPosition().formerEndPages();
             end.base = base;
         }
         deleteExpiredObjects(base.timeMillis() - retention.toMillis());

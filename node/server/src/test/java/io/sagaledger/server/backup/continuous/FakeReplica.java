@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A replica with a scripted log. Each entry is one second after the previous one, and its export is its applied index. */
 final class FakeReplica implements ReplicaAccess {
@@ -25,6 +27,8 @@ final class FakeReplica implements ReplicaAccess {
     private long evictedIndex;
     long timeline;
     long unarchivedBytes = 2;
+    Map<String, Long> formerEndPages = Map.of();
+    final Map<Long, Map<String, Long>> formerEndPagesByIndex = new HashMap<>();
     boolean owner = true;
     int exportCount;
     int openExportCount;
@@ -67,7 +71,8 @@ final class FakeReplica implements ReplicaAccess {
                         new LogPosition(last.index(), last.term(), last.timeMillis()),
                         cutNumber,
                         cutTimeMillis,
-                        unarchivedBytes)
+                        unarchivedBytes,
+                        formerEndPages)
                 : null;
     }
 
@@ -96,6 +101,7 @@ final class FakeReplica implements ReplicaAccess {
     public Export createExport() {
         BackupPosition position = findUploaderPosition();
         byte[] content = ("state at " + entries.size()).getBytes(StandardCharsets.UTF_8);
+        formerEndPagesByIndex.put(position.applied().index(), formerEndPages);
         exportCount++;
         openExportCount++;
         return new Export() {

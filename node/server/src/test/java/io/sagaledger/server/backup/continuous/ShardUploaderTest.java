@@ -310,6 +310,30 @@ class ShardUploaderTest {
         assertThat(replicas).map(replica -> replica.exportCount).containsExactly(1, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void uploadsOneBaseAfterEachUseOfAnotherArchive(boolean restarts) throws IOException {
+        int cutNumber = 1;
+        uploadCut(cutNumber++);
+
+        for (long endPage : new long[] {0, 100}) {
+            int expectedExportCount = first.exportCount + 1;
+            first.formerEndPages = Map.of("other", endPage);
+            for (int round = 0; round < 3; round++) {
+                if (restarts) {
+                    replaceUploaders("source");
+                }
+                uploadCut(cutNumber++);
+                assertThat(first.exportCount).isEqualTo(expectedExportCount);
+            }
+        }
+
+        first.formerEndPages = Map.of("other", 0L);
+        uploadCut(cutNumber);
+        assertThat(replicas).map(replica -> replica.exportCount).containsExactly(3, 1);
+        assertThat(findCutNumber(null)).isEqualTo(cutNumber);
+    }
+
     private ObjectNode readConfiguration(Instant time) throws IOException {
         return ArchivedCut.findCut(store, null, time)
                 .downloadBases(directory)
@@ -556,6 +580,7 @@ class ShardUploaderTest {
                             throw new ObjectNotFoundException("history");
                         }
                     }),
+                    base -> replicas.get(objects.shard()).formerEndPagesByIndex.get(base.index()),
                     Duration.ZERO,
                     _ -> {}));
         }
