@@ -7,7 +7,7 @@ Listed as open in the journal, in [resource exhaustion](../resource-exhaustion.m
 A `list_holds` line is admitted as one read, and then scans every shard. All lines of a batch started at once, so their scans were queued at the workers before they were charged.
 
 `ShardListCall` now waits in its participant's `FanOutQueue`, which allows 2,048 shard reads per event loop. That covers `list_accounts` too. Cost: with 60 shards,
-34 lists of a participant run at a time on each event loop, and the others wait.
+34 lists of a participant run at a time on each event loop, and the others wait. A model acting as an independent tester measured 76 s instead of 9 s for a batch of 10,000 lists with WAN delays.
 
 `ListFloodTest` had 1,000 outstanding scans without the fix. The run with 1 M holds was not repeated, so the effect on the other bank's latency is not measured.
 

@@ -86,6 +86,7 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F81: `restore --time` selected a former cluster](F81-time-selects-former-cluster.md)
 - [F82: Refunds of recent transfers need the archive after a generation](F82-recent-refunds-need-the-archive.md)
 - [F83: A repeated `remove-node` exits before the copy has finished](F83-repeated-remove-node-exits-early.md)
+- [F84: A forced recovery discards the writes of a survivor with a slow disk](F84-forced-recovery-omits-slow-disk.md)
 - [F85: After a forced recovery, one unavailable shard delays other holds and freezes](F85-unreconciled-peer-delays-timers.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
