@@ -24,6 +24,6 @@ Only its destination ends a move, and the command waited without a timeout.
 `remove-node` now fails if the destination of any move that it waits for has not answered for `--retry-timeout-s`. The node stays in the cluster, and the error says to start the destination or to run `move-shard`.
 The command does not redirect the move itself: the new move would have the dead node as its source, which releases the replica of the node being removed before any copy has finished.
 
-Cost: the command must be repeated after a longer restart of a destination, and it needs to reach the destination's API address while a move lasts. `rebalance` and `move-shard` still wait for a destination to start.
+Cost: the command must be repeated after a longer restart of a destination. If it reaches no node's own address, as behind a load balancer, it waits without a timeout. `rebalance` and `move-shard` still wait for a destination to start.
 
-Tests: `NodeRemovalTest.failsWithoutRemovingTheSourceIfTheDestinationOfItsCopyIsDead` and `keepsWaitingForADestinationWithinTheRetryTimeout`.
+Tests: `NodeRemovalTest.failsWithoutRemovingTheSourceIfTheDestinationOfItsCopyIsDead`, `keepsWaitingForADestinationWithinTheRetryTimeout` and `keepsWaitingIfOnlyALoadBalancerIsReachable`.

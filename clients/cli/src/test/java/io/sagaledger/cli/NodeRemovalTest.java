@@ -123,6 +123,16 @@ class NodeRemovalTest {
         assertThat(copyCountsAtRemoval).containsExactly(0);
     }
 
+    @Test
+    void keepsWaitingIfOnlyALoadBalancerIsReachable() {
+        deadNodes = Set.of("s1n1", "s1n2", "s1n3");
+        remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 4);
+
+        assertThat(runCommand("remove-node s1n2")).isZero();
+
+        assertThat(copyCountsAtRemoval).containsExactly(0);
+    }
+
     private int runCommand(String command) {
         return runCommand(command, 0);
     }

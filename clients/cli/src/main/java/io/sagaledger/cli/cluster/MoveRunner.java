@@ -103,7 +103,7 @@ final class MoveRunner {
                 continue;
             }
             long firstFailureNanos = firstFailureNanosByNode.computeIfAbsent(node.id(), _ -> System.nanoTime());
-            if (System.nanoTime() - firstFailureNanos >= destinationTimeout.toNanos()) {
+            if (System.nanoTime() - firstFailureNanos >= destinationTimeout.toNanos() && reachesAnyNode(placement)) {
                 throw new IOException(
                         ("node=%s has not answered for %d s, so the moves of shards=%s to it are unfinished. "
                                         + "Start it, or run `cluster move-shard SHARD NODE` for each with a running node of its site. "
@@ -111,6 +111,12 @@ final class MoveRunner {
                                 .formatted(node.id(), destinationTimeout.toSeconds(), shards));
             }
         }
+    }
+
+    /** A command that reaches only a load balancer cannot tell a dead node from a running one. */
+    private boolean reachesAnyNode(ClusterApi.Placement placement) {
+        return placement.nodes().stream()
+                .anyMatch(node -> client.findLocalState(node).isPresent());
     }
 
     private List<Integer> listMovingShards(ClusterApi.Placement placement) {
