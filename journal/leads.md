@@ -14,7 +14,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - No limit counts the scratch files of checkpoints and backups, and `exceedsWalLimit` ignores the WAL's padding.
 - A follower whose history and checkpoints lag accumulates them on the heap. Parts of the memory plan can borrow the same bytes.
-- Manual moves check no heap room.
+- Manual moves check no heap room. `rebalance` and `move-shard` wait for a dead destination without a timeout, and a redirected move releases the old replica before the new copy ends.
 - Reads that fail in all five sites can move a shard twice in 30 s. A stalled leader may find no successor while all its peers are `degraded`.
 
 ## Archive
@@ -31,6 +31,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A blank line above 16 KiB shifts the later indexes of a batch. `?key=` with invalid UTF-8 matches U+FFFD. Valid times with a leap second or ten fraction digits get 400.
 - Time in the Java client's upload queue counts against `retryTimeout`. `cancel` may return true while a function runs after `applyToEither` or an intermediate `completeOnTimeout`.
 - On three starved cores, a flood of valid reads stalls an API thread for over 1 s, and other banks' freezes then get 503. 0.3.0 does the same; on eight cores neither does.
+- Thousands of single reads by a viewer could get an admin's read of several shards a 429, because `FanOutQueue` alternates by request and not by token.
 - `AdminClient` uses only the first address of a host name.
 - HAProxy may repeat a keyed unfreeze with a new deadline after its client has left, and its repetitions after 1.1 s may amplify an overload. It refuses `?ids=` with 1,000 long ids.
 

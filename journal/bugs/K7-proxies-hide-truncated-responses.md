@@ -3,12 +3,16 @@
 The [journal](../reverse-proxies.md) admitted both parts. A model acting as an independent tester then showed the first: behind a default nginx, the replay of 8,000 events from a node that was
 killed ended normally after 256.
 
-## nginx: fixed
+## nginx without TLS to the node: fixed
 
 nginx speaks HTTP/1.0 to the node, where the end of the connection is the end of the body. The node now sets `SO_LINGER` to 0 while such a stream is unfinished, so the kernel
 resets the connection when the process dies, and nginx passes the failure on. `HttpConventionsTest.resetsTheConnectionOfAnUnfinishedStreamWithoutChunks` shows it.
 
-Another such tester showed that with TLS the node's `close_notify` still marked the body as complete. The reset now bypasses TLS, as `ConnectionTest.sendsNoCloseNotifyAfterAnUnfinishedStreamWithoutChunks` shows.
+## nginx with TLS to the node: open
+
+Another such tester showed that a replay still ends normally if the node uses TLS. The node sent `close_notify` before the reset. It no longer does, as `ConnectionTest.sendsNoCloseNotifyAfterAnUnfinishedStreamWithoutChunks`
+shows, but the tester's case still fails: nginx takes a socket error for a clean shutdown if OpenSSL reports no error of its own. A node that has crashed can send nothing else.
+Left to try: an error line before a graceful stop, or refusing streams to HTTP/1.0 over TLS. This part has no test yet.
 
 ## Caddy 2.6: given up
 
