@@ -17,3 +17,21 @@ its obsolete request then refused the next write. A shard now discards a denial 
 for 1 s, its `Retry-After`, unless its own usage falls.
 
 **Test.** `QuotaTest.neverDeniesClientsThatStayWithinTheQuota`.
+
+## Second attempt
+
+The fix had a regression, found by a model acting as an independent tester.
+
+**Symptom.** With `open_sagas` 5 and 100 clients that sent plain transfers, no write got 429, and the slowest waited over 30 s.
+
+**Cause.** Short sagas end during every recall, so the pool always found a free unit and never proved the quota reached. A shard asks for one
+write at a time, so the pool did not know of the others, which were resubmitted without a bound.
+
+**Fix.** From level 4, `QuotaBacklog` records the writes that wait on a shard. A shard adds to its reported usage those that have waited 2 s and
+were already waiting at the previous recall, less the one that its request stands for. They were all outstanding when the recall began, so
+a denial still proves that open sagas and waiting writes together exceeded the quota.
+
+**Cost.** Up to 1,024 records per shard and participant with that quota. A participant whose demand exceeds its quota for over 2 s can be refused
+while fewer sagas than its quota are open. Writes that wait alone on their shards are not counted, and are served in turn.
+
+**Test.** `QuotaTest.answersEveryWriteWithinTenSecondsAndDeniesOnlyDemandBeyondTheQuota`.

@@ -20,7 +20,10 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +31,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QuotaTest {
@@ -183,6 +187,61 @@ class QuotaTest {
             }
             assertThat(endedCount).as("seed=%d", seed).isGreaterThan(20);
         }
+    }
+
+    /** Sagas end during every recall. Every client resubmits its write until it is answered. */
+    @ParameterizedTest
+    @CsvSource({"5,100,true", "20,400,true", "5,5,false", "20,20,false"})
+    void answersEveryWriteWithinTenSecondsAndDeniesOnlyDemandBeyondTheQuota(
+            int quota, int clientCount, boolean expectsDenials) {
+        TestCluster cluster = new TestCluster(1_000);
+        Principal bank = cluster.createParticipant("bank", null);
+        for (int shard = 0; shard < 3; shard++) {
+            cluster.createAccount(PAYERS[shard], "bank", 1_000_000);
+            cluster.createAccount(PAYEES[shard], null, 0);
+        }
+        setQuotas(cluster, new Quotas(Quotas.UNLIMITED, quota));
+        record Write(String key, int shard, int startMillis) {}
+        Random random = new Random(1);
+        int tickMillis = 100;
+        Queue<Write> writes = new ArrayDeque<>();
+        List<Response> responses = new ArrayList<>();
+        for (int nowMillis = 0; nowMillis < 20_000; nowMillis += tickMillis) {
+            while (writes.size() < clientCount) {
+                writes.add(new Write(nowMillis + "-" + writes.size(), random.nextInt(3), nowMillis));
+            }
+            for (int index = 0; index < clientCount; index++) {
+                Write write = writes.remove();
+                assertThat(nowMillis - write.startMillis())
+                        .as("wait of %s in ms", write)
+                        .isLessThan(10_000);
+                long payee = PAYEES[(write.shard() + 1) % 3];
+                Response response = cluster.submitRequest(
+                        bank,
+                        new CreateTransfer(PAYERS[write.shard()], write.key(), payee, 1, 10_000, null, false, true));
+                if (response == null) {
+                    writes.add(write);
+                } else {
+                    responses.add(response);
+                }
+            }
+            // Each message takes one tick.
+            int[] messageCounts = IntStream.range(0, TestCluster.SHARDING.getGroupCount())
+                    .map(shard -> cluster.getOwner(shard).outbox.size())
+                    .toArray();
+            for (int shard = 0; shard < messageCounts.length; shard++) {
+                for (int index = 0; index < messageCounts[shard]; index++) {
+                    cluster.deliverMessage(shard);
+                }
+            }
+            cluster.advanceTime(tickMillis);
+        }
+
+        assertThat(responses).filteredOn(Response.Transfer.class::isInstance).hasSizeGreaterThan(quota);
+        List<Response> problems =
+                responses.stream().filter(Response.Problem.class::isInstance).toList();
+        problems.forEach(problem -> assertProblem(problem, ErrorCode.QUOTA_EXCEEDED));
+        assertThat(!problems.isEmpty()).as("has denials").isEqualTo(expectsDenials);
     }
 
     private static CreateAccount createAccount(long id) {

@@ -13,6 +13,7 @@ import io.sagaledger.engine.saga.SagaUsage;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Quotas;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -58,6 +59,7 @@ public final class QuotaAllowances {
 
     private static final class Allowance {
         final QuotaId id;
+        final QuotaBacklog backlog = new QuotaBacklog();
         long maxUsage;
         Phase phase = Phase.IDLE;
         long phaseStartMillis;
@@ -90,6 +92,7 @@ public final class QuotaAllowances {
             }
             if (rules.deniesQuotasExactly()) {
                 writer.writeBoolean(isRequestObsolete);
+                backlog.writeTo(writer);
             }
         }
 
@@ -104,7 +107,10 @@ public final class QuotaAllowances {
                 allowance.deniedGroupUsage = reader.readVarLong();
                 allowance.groupDenialEndMillis = reader.readVarLong();
             }
-            allowance.isRequestObsolete = rules.deniesQuotasExactly() && reader.readBoolean();
+            if (rules.deniesQuotasExactly()) {
+                allowance.isRequestObsolete = reader.readBoolean();
+                allowance.backlog.restore(reader);
+            }
             return allowance;
         }
     }
@@ -168,6 +174,23 @@ public final class QuotaAllowances {
         return new ApplyResult.Resubmit(true);
     }
 
+    /** Like {@link #checkQuota} for open sagas, and records whether {@code write} waits. */
+    public @Nullable ApplyResult checkSagaQuota(int participantId, int count, Request.KeyedWrite write) {
+        ApplyResult result = checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS, count);
+        Settings.Participant participant = settings.findParticipantWithQuotas(participantId);
+        if (participant != null && context.getRules().deniesQuotasExactly()) {
+            QuotaBacklog backlog = getAllowance(
+                            new QuotaId(participantId, QuotaId.Resource.OPEN_SAGAS, participant.quotasVersion()))
+                    .backlog;
+            if (result instanceof ApplyResult.Resubmit) {
+                backlog.addWrite(write, context.getTimeMillis());
+            } else {
+                backlog.removeWrite(write);
+            }
+        }
+        return result;
+    }
+
     private boolean isGroupDenied(Allowance allowance, long requiredUsage) {
         return context.getTimeMillis() < allowance.groupDenialEndMillis && requiredUsage >= allowance.deniedGroupUsage;
     }
@@ -199,7 +222,8 @@ public final class QuotaAllowances {
                 ? Math.min(allowance.maxUsage, usage + allowance.requestedCount)
                 : 0;
         storeAllowance(allowance);
-        sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(usage, allowance.maxUsage)));
+        long demand = usage + allowance.backlog.applyRecall(context.getTimeMillis());
+        sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(demand, allowance.maxUsage)));
     }
 
     /** Discards all allowances, because lost entries may have returned them. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The control shard's record of the {@link QuotaAllowances} of each quota. When they reach the quota, or are unknown, it recalls all of
  * them, and denies a request only if the shards' actual usage leaves nothing. The shards report at different times, so a recall can count
  * both a saga and its successor. A denial therefore takes a recall that began after the request, and in which no shard had an allowance:
- * usage then only falls, so it was at least the sum of the reports when that recall began.
+ * usage then only falls, so it was at least the sum of the reports when that recall began. A report includes the overdue writes of the
+ * shard's {@link QuotaBacklog}, so a lasting demand beyond the quota is denied even if its sagas end at once.
  */
 public final class QuotaPools {
     /** A forced recovery can lose a part of a recall. */

@@ -2,7 +2,6 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
-import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
@@ -67,7 +66,7 @@ final class SagaStarter {
                     "currency=%s differs from the currency %s of payer=%d"
                             .formatted(request.currency(), payer.getCurrency(), payer.getId())));
         }
-        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
+        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId(), request);
         if (refusal != null) {
             return refusal;
         }
@@ -94,7 +93,7 @@ final class SagaStarter {
     ApplyResult startRefund(Caller caller, CreateRefund request) {
         state.refunds.evictIdleCounters(history, RefundCounters.MAX_EVICTIONS_PER_REFUND);
         Account payer = state.ledger.getAccount(request.account());
-        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
+        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId(), request);
         if (refusal != null) {
             return refusal;
         }
@@ -185,10 +184,10 @@ final class SagaStarter {
     }
 
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
-    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
+    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId, Request.KeyedWrite request) {
         Response.Problem problem = checkCapacity(principal, participantId);
         return problem == null
-                ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS, 1)
+                ? state.quotaAllowances.checkSagaQuota(participantId, 1, request)
                 : new ApplyResult.Ready(problem);
     }
 

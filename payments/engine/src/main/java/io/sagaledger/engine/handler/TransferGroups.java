@@ -3,7 +3,6 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.group.GroupOutbox;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.message.GroupMessage;
-import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -13,7 +12,6 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -54,7 +52,7 @@ public final class TransferGroups {
         if (problem == null) {
             problem = branches.checkCapacity(caller.principal(), participantId, request.legs());
         }
-        ApplyResult refusal = problem == null ? checkQuotas(request.legs()) : new ApplyResult.Ready(problem);
+        ApplyResult refusal = problem == null ? checkQuotas(request) : new ApplyResult.Ready(problem);
         if (refusal != null) {
             return refusal;
         }
@@ -66,12 +64,11 @@ public final class TransferGroups {
         return new ApplyResult.Ready(Objects.requireNonNull(firstLeg));
     }
 
-    private @Nullable ApplyResult checkQuotas(List<GroupLeg> legs) {
+    private @Nullable ApplyResult checkQuotas(CreateTransferGroup request) {
         Map<Integer, Integer> legCountsByParticipantId = new TreeMap<>();
-        legs.forEach(leg -> legCountsByParticipantId.merge(leg.payerParticipantId(), 1, Integer::sum));
+        request.legs().forEach(leg -> legCountsByParticipantId.merge(leg.payerParticipantId(), 1, Integer::sum));
         for (Map.Entry<Integer, Integer> entry : legCountsByParticipantId.entrySet()) {
-            ApplyResult refusal =
-                    state.quotaAllowances.checkQuota(entry.getKey(), QuotaId.Resource.OPEN_SAGAS, entry.getValue());
+            ApplyResult refusal = state.quotaAllowances.checkSagaQuota(entry.getKey(), entry.getValue(), request);
             if (refusal != null) {
                 return refusal;
             }
