@@ -39,6 +39,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - On three starved cores, a flood of valid reads stalls an API thread for over 1 s, and other banks' freezes then get 503. 0.3.0 does the same; on eight cores neither does.
 - Thousands of single reads by a viewer could get an admin's read of several shards a 429, because `FanOutQueue` alternates by request and not by token.
 - At `max_connections`, a running connection is closed if the largest caller's 256 oldest are busy. `ReadPacer` counts TLS handshakes as read time.
+- A valid approval call that fails alone twice queues with the always-refused ones, and could expire. `GET /v1/losses` takes 5 to 7 s on 60 idle shards.
 - `AdminClient` uses only the first address of a host name.
 - HAProxy may repeat a keyed unfreeze with a new deadline after its client has left, and its repetitions after 1.1 s may amplify an overload. It refuses `?ids=` with 1,000 long ids.
 

@@ -22,3 +22,6 @@ A limit per line was rejected: after an outage it would leave a backlog of 65,53
 A model acting as an independent tester broke the first fix of the queue: valid calls that had shared one post with a refused line waited behind twenty older refused lines, 2 s each, and expired.
 Calls with fewer failures now go first, and wait for their own backoff. The cost is up to eight attempts per second and worker at a dead endpoint while new calls arrive.
 `EndpointQueueTest.deliversCallsThatShareAPostWithARefusedOneAheadOfOlderRefusedCalls` shows it.
+
+Another such tester showed that this order starved failed calls behind one that never gets a verdict. Every 250 ms, a working endpoint now gets the calls of the next failure count in turn.
+`EndpointQueueTest.repeatsAFailedCallWhileAnotherNeverGetsAVerdict` shows it.

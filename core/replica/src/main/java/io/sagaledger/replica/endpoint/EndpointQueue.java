@@ -29,6 +29,9 @@ final class EndpointQueue {
     /** The failures may be those of other calls, so a call's own backoff starts here and doubles with each of its failures. */
     private static final long INITIAL_CALL_BACKOFF_NANOS = 125_000_000;
 
+    /** Calls without a verdict return with the same failure count, so at this interval a working endpoint gets those of another count. */
+    private static final long ROUND_ROBIN_INTERVAL_NANOS = 250_000_000;
+
     private static final int MIN_PURGE_SIZE = 4096;
 
     private static final class Post {
@@ -54,6 +57,7 @@ final class EndpointQueue {
     private long backoffNanos;
 
     private long lastFailureNanos = Long.MIN_VALUE;
+    private long nextRoundRobinNanos = Long.MIN_VALUE;
     private int purgeSize = MIN_PURGE_SIZE;
     /**
      * An endpoint may refuse every post that has a certain call. After a failure, resumed calls are therefore posted apart from new
@@ -134,6 +138,13 @@ final class EndpointQueue {
 
     /** Takes calls of one failure count, and returns their bytes. */
     private int takeResumedCalls(int maxCount, List<ScheduledCall> calls) {
+        if (backoffNanos == 0 && context.getNowNanos() >= nextRoundRobinNanos) {
+            nextRoundRobinNanos = context.getNowNanos() + ROUND_ROBIN_INTERVAL_NANOS;
+            int byteCount = takeCalls(resumedCalls.selectRoundRobinQueue(), maxCount, MAX_POST_BYTES / 2, calls);
+            if (!calls.isEmpty()) {
+                return byteCount;
+            }
+        }
         for (ArrayDeque<ScheduledCall> queue : resumedCalls.getQueues()) {
             int byteCount = takeCalls(queue, maxCount, MAX_POST_BYTES / 2, calls);
             if (!calls.isEmpty()) {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 /** The calls that wait for a repetition. Those with fewer failures go first, so that calls which the endpoint always refuses go last. */
 final class ResumedCalls {
     private final NavigableMap<Integer, ArrayDeque<ScheduledCall>> queuesByFailureCount = new TreeMap<>();
+    private int roundRobinFailureCount;
 
     void add(ScheduledCall call) {
         queuesByFailureCount
@@ -18,6 +19,19 @@ final class ResumedCalls {
     /** Returns the modifiable queues in ascending order of their failure counts. Some can be empty. */
     Collection<ArrayDeque<ScheduledCall>> getQueues() {
         return queuesByFailureCount.values();
+    }
+
+    /** Returns each queue that has calls in turn, or an empty one if there is none. */
+    ArrayDeque<ScheduledCall> selectRoundRobinQueue() {
+        for (int offset = 1; offset <= ScheduledCall.MAX_FAILURE_COUNT + 1; offset++) {
+            int failureCount = (roundRobinFailureCount + offset) % (ScheduledCall.MAX_FAILURE_COUNT + 1);
+            ArrayDeque<ScheduledCall> queue = queuesByFailureCount.get(failureCount);
+            if (queue != null && !queue.isEmpty()) {
+                roundRobinFailureCount = failureCount;
+                return queue;
+            }
+        }
+        return new ArrayDeque<>(0);
     }
 
     /** Returns 0 if there is no call. */

@@ -16,6 +16,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class EndpointQueueTest {
+    private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
+
     private record Call(int participantId, int number, int getEndpointIndex, int estimateBytes)
             implements EndpointCall {
         Call(int participantId, int number) {
@@ -149,7 +151,28 @@ class EndpointQueueTest {
         assertThat(serveRefusingNegativeNumbers(5_000)).hasSize(10);
     }
 
-    /** Returns the delivered calls. */
+    @Test
+    void repeatsAFailedCallWhileAnotherNeverGetsAVerdict() {
+        var failedCall = new Call(1, 1);
+        scheduler.addNewCall(owner, new Call(1, UNANSWERED_NUMBER));
+        serveRefusingNegativeNumbers(200);
+        scheduler.addNewCall(owner, failedCall);
+        for (int millis = 0; millis < 500; millis++) {
+            advanceTime(1);
+            for (Post post : posts) {
+                if (post.batch().lines().stream().anyMatch(line -> line.call().equals(failedCall))) {
+                    post.onFailure().run();
+                } else {
+                    post.onResponse().accept(_ -> EndpointBatch.Outcome.UNANSWERED);
+                }
+            }
+            posts.clear();
+        }
+
+        assertThat(serveRefusingNegativeNumbers(2_000)).contains(failedCall);
+    }
+
+    /** Returns the delivered calls. The one with {@link #UNANSWERED_NUMBER} gets no verdict. */
     private List<EndpointCall> serveRefusingNegativeNumbers(int durationMillis) {
         List<EndpointCall> deliveredCalls = new ArrayList<>();
         for (int millis = 0; millis < durationMillis; millis++) {
@@ -162,7 +185,9 @@ class EndpointQueueTest {
                     post.onFailure().run();
                 } else {
                     deliveredCalls.addAll(calls);
-                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                    post.onResponse()
+                            .accept(line -> new EndpointBatch.Outcome(
+                                    ((Call) line.call()).number() != UNANSWERED_NUMBER, null));
                 }
             }
             posts.clear();
