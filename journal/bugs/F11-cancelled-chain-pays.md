@@ -21,3 +21,8 @@ The two `cancelReturnsFalseWhile` tests of `CancellationTest`, and `lateCancella
 
 A model acting as an independent tester showed that the cancellation itself started the fallback payment of an `exceptionally` stage in the middle of a chain. Such stages are now cancelled first.
 `CancellationTest.cancellationStartsNoFallbackOfTheChainButRunsItsObserver` shows it.
+
+## Third attempt
+
+`cancel` still returned true while a function paid, if a timeout of an intermediate stage or the other stage of `applyToEither` had started that function. The operation was then unfinished, which was taken to mean that no function runs.
+`StageGuard` now lets either such a completion or the cancellation happen, never both. `CancellationTest.cancelReturnsFalseWhileAFunctionRunsThatTheOperationDidNotStart` shows five cases.

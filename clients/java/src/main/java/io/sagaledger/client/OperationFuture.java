@@ -3,18 +3,21 @@ package io.sagaledger.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The future of an operation, or a stage that depends on it. As with the futures of {@link java.net.http.HttpClient},
  * cancelling a dependent stage reaches the operation. {@link #cancel} returns true only if the operation has no effect.
  */
 class OperationFuture<T> extends CompletableFuture<T> {
-    private volatile CancellableWork work;
+    private final StageGuard work;
 
     OperationFuture(CancellableWork work) {
-        this.work = work;
+        this.work = new StageGuard(this, work);
     }
 
     CancellableWork getWork() {
@@ -35,6 +38,16 @@ class OperationFuture<T> extends CompletableFuture<T> {
                 && super.cancel(mayInterruptIfRunning);
         work.cancelFutures();
         return cancelled;
+    }
+
+    @Override
+    public boolean complete(T value) {
+        return work.tryBeginCompletion(false) && super.complete(value);
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+        return work.tryBeginCompletion(true) && super.completeExceptionally(failure);
     }
 
     @Override
@@ -104,12 +117,76 @@ class OperationFuture<T> extends CompletableFuture<T> {
         return markRecovery(super.handleAsync(function, executor));
     }
 
+    @Override
+    public <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> function) {
+        return selectFirst(this, other).thenApply(function);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> function) {
+        return selectFirst(this, other).thenApplyAsync(function);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
+        return selectFirst(this, other).thenApplyAsync(function, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        return selectFirst(this, other).thenAccept(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        return selectFirst(this, other).thenAcceptAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(
+            CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+        return selectFirst(this, other).thenAcceptAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+        return selectFirst(this, other).thenRun(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+        return selectFirst(this, other).thenRunAsync(action);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return selectFirst(this, other).thenRunAsync(action, executor);
+    }
+
+    /** Returns a stage with the first outcome of {@code stage} and {@code other}. Only {@code stage} is cancelled with it. */
+    private static <U> CompletableFuture<U> selectFirst(
+            OperationFuture<? extends U> stage, CompletionStage<? extends U> other) {
+        CompletableFuture<U> first = stage.newIncompleteFuture();
+        BiConsumer<U, @Nullable Throwable> completion = (value, failure) -> {
+            if (failure == null) {
+                first.complete(value);
+            } else {
+                first.completeExceptionally(failure);
+            }
+        };
+        var unused = stage.whenComplete(completion);
+        other.whenComplete(completion);
+        return first;
+    }
+
     private <U> CompletableFuture<U> markRecovery(CompletableFuture<U> newStage) {
         return replaceWork(newStage, new RecoveryWork(work, newStage));
     }
 
     private static <U> CompletableFuture<U> replaceWork(CompletableFuture<U> newStage, CancellableWork work) {
-        ((OperationFuture<U>) newStage).work = work;
+        ((OperationFuture<U>) newStage).work.setWork(work);
         return newStage;
     }
 }

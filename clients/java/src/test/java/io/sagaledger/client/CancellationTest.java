@@ -19,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CancellationTest {
@@ -209,6 +211,40 @@ class CancellationTest {
 
             answer.countDown();
             assertThat(dependent.join().state()).isEqualTo(Transfer.State.COMPLETED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"completeOnTimeout", "orTimeout", "applyToEither", "acceptEither", "runAfterEither"})
+    void cancelReturnsFalseWhileAFunctionRunsThatTheOperationDidNotStart(String method) throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var readNode = createDelayedNode(answer, MockNode.COMPLETED);
+                var readClient = readNode.createClient();
+                var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var client = node.createClient()) {
+            CompletableFuture<Long> balance = readClient.getAccount(1).thenApply(Account::balance);
+            CompletableFuture<Long> cachedBalance = CompletableFuture.completedFuture(1L);
+            Runnable payment = () -> createTransfer(client, method).join();
+            CompletableFuture<?> chain = switch (method) {
+                case "completeOnTimeout" ->
+                    balance.completeOnTimeout(1L, 1, TimeUnit.MILLISECONDS).thenRunAsync(payment);
+                case "orTimeout" ->
+                    balance.orTimeout(1, TimeUnit.MILLISECONDS)
+                            .handleAsync((amount, failure) ->
+                                    createTransfer(client, method).join());
+                case "applyToEither" ->
+                    balance.applyToEitherAsync(
+                            cachedBalance,
+                            amount -> createTransfer(client, method).join());
+                case "acceptEither" -> balance.acceptEitherAsync(cachedBalance, amount -> payment.run());
+                default -> balance.runAfterEitherAsync(cachedBalance, payment);
+            };
+            node.getRequests().take();
+
+            assertThat(chain.cancel(true)).isFalse();
+
+            answer.countDown();
+            assertThat(chain).succeedsWithin(30, TimeUnit.SECONDS);
         }
     }
 
