@@ -20,3 +20,8 @@ A batch also stays below 1 MiB, the default limit of nginx. The cost: a new clie
 A model acting as an independent tester broke the first fix. It ended an upload only once the parser had four bytes of the body, so it measured the saga instead: with approvals of 500 ms the window collapsed,
 and an accept waited 27 s behind a payroll until its hold expired. An upload now ends at the response head, and creations take turns with other operations.
 `FailoverTest.keepsUploadingWhileEarlierBatchesAwaitTheirResults` and `sendsAReadAheadOfAQueuedPayroll` show both.
+
+## The retry timeout
+
+The wait for the upload window counted against `retryTimeout`, as did that for `maxOutstanding`. The later lines of a long payroll therefore got no retry and no failover. The timeout now starts with the first attempt.
+`ThreadingTest.retriesAnOperationThatWaitedLongerThanTheRetryTimeoutForItsFirstAttempt` shows it.

@@ -157,6 +157,7 @@ final class Dispatcher implements AutoCloseable {
     }
 
     private void sendBatch(List<Operation<?>> operations, Upload upload) {
+        operations.forEach(Operation::startRetryTimeout);
         try {
             new Batch(selectNode(), operations, this::resendLine, upload).sendOperations();
         } finally {
@@ -173,6 +174,7 @@ final class Dispatcher implements AutoCloseable {
     }
 
     private void sendRequest(NodeConnection.Request request, Operation<?> operation) {
+        operation.startRetryTimeout();
         LongConsumer resend = delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation));
         var superseded = new AtomicBoolean();
         var failover = new Failover(operation.getFailoverCount(), exchange -> {

@@ -3,6 +3,7 @@ package io.sagaledger.client;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -69,11 +70,13 @@ final class Operation<T> implements CancellableWork {
     private final byte[] json;
     private final Kind kind;
     private final ResultReader<T> reader;
-    private final long startNanos = System.nanoTime();
     private final long retryTimeoutNanos;
     private final OutstandingOperations.Entry entry;
     private final CompletableFuture<T> result = new ResultFuture();
     private Phase phase = Phase.WAITING;
+    /** Empty while the operation is queued for its first attempt, which does not count against the retry timeout. */
+    private OptionalLong firstAttemptNanos = OptionalLong.empty();
+
     private int retryCount;
     private int failoverCount;
     /** The writes that were sent before a failover, and are still unanswered. */
@@ -103,6 +106,13 @@ final class Operation<T> implements CancellableWork {
 
     synchronized boolean isFinished() {
         return phase == Phase.CANCELLED || phase == Phase.FINISHED;
+    }
+
+    /** Only the first call has an effect. */
+    synchronized void startRetryTimeout() {
+        if (firstAttemptNanos.isEmpty()) {
+            firstAttemptNanos = OptionalLong.of(System.nanoTime());
+        }
     }
 
     /** Returns whether the operation may be sent now. */
@@ -191,7 +201,7 @@ final class Operation<T> implements CancellableWork {
     }
 
     private boolean isRetryTimeoutOver() {
-        return System.nanoTime() - startNanos > retryTimeoutNanos;
+        return firstAttemptNanos.isPresent() && System.nanoTime() - firstAttemptNanos.getAsLong() > retryTimeoutNanos;
     }
 
     void failOperation(RuntimeException failure) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,30 @@ class ThreadingTest {
                             && !thread.getName().startsWith(MockNode.THREAD_NAME))
                     .isNotEmpty()
                     .allMatch(Thread::isDaemon);
+        }
+    }
+
+    @Test
+    void retriesAnOperationThatWaitedLongerThanTheRetryTimeoutForItsFirstAttempt() throws Exception {
+        Duration retryTimeout = Duration.ofSeconds(2);
+        var requestCount = new AtomicInteger();
+        try (var slowNode = new MockNode(request -> {
+                    int requestNumber = requestCount.incrementAndGet();
+                    if (requestNumber == 1) {
+                        Thread.sleep(retryTimeout.plusMillis(100));
+                    }
+                    return requestNumber == 2
+                            ? new MockNode.Response(429, "{\"code\":\"overloaded\"}")
+                            : MockNode.COMPLETED;
+                });
+                var queueingClient = new SagaledgerClient(new ClientConfig(List.of(slowNode.getUrl()), "token")
+                        .withRetryTimeout(retryTimeout)
+                        .withMaxOutstanding(1))) {
+            var first = queueingClient.getAccount(1);
+            var queued = queueingClient.getAccount(2);
+
+            assertThat(CompletableFuture.allOf(first, queued)).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(requestCount).hasValue(3);
         }
     }
 
