@@ -9,7 +9,7 @@ The JDK's `HttpClient` connects only to the first address.
 ## Fix
 
 After a failed connection or probe, `NodeAddresses` puts the next address into the URL, and the host name into the TLS server name, against which the certificate is checked.
-The JDK does not let a library set the `Host` header, so it then has the address. `AdminClient`, which calls named nodes, still uses the first address.
+The JDK does not let a library set the `Host` header, so it then has the address.
 
 ## Test
 
@@ -22,3 +22,7 @@ The client now changes to an address only after a probe without the token has fo
 
 The same tester showed that the JDK accepts a certificate for the address in the URL if the server name does not match. `NamedPeerSslContext` now gives every connection the host name as its peer.
 `LauncherIT.checksTheCertificateAtTheSecondAddressAgainstTheHostName` shows it.
+
+## The operator's commands
+
+`AdminClient` had the same mistake. `AdminTransport` now selects its addresses with `NodeAddresses` too. `LauncherIT.operatorCommandConnectsToTheSecondAddressOfAHostName` shows it.

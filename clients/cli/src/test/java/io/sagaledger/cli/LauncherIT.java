@@ -142,6 +142,22 @@ class LauncherIT {
     }
 
     @Test
+    void operatorCommandConnectsToTheSecondAddressOfAHostName() throws Exception {
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+        node.createContext("/v1/cluster", exchange -> {
+            exchange.sendResponseHeaders(403, -1);
+            exchange.close();
+        });
+
+        String output = runShell(
+                1,
+                "SAGALEDGER_JAVA_OPTIONS=-Djdk.net.hosts.file=hosts ./sagaledger cluster drain s1n1 "
+                        + "--url http://node.test:${URL##*:} --retry-timeout-s 3");
+
+        assertThat(output).contains("403");
+    }
+
+    @Test
     void sendsNoTokenToAnotherVirtualHostAtTheSecondAddress() throws Exception {
         Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
         readinessBody = "<html>";

@@ -18,9 +18,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
 /** Selects among the addresses of a node's host name, of which {@link HttpClient} uses only the first. Thread-safe. */
-final class NodeAddresses {
+public final class NodeAddresses {
     /** {@code url} has the host name if {@code index} is 0, and otherwise the address with that index. */
-    record Target(int index, URI url) {}
+    public record Target(int index, URI url) {}
 
     private final ClientConfig config;
     private final URI baseUrl;
@@ -28,18 +28,18 @@ final class NodeAddresses {
 
     private final AtomicBoolean searching = new AtomicBoolean();
 
-    NodeAddresses(ClientConfig config, URI baseUrl) {
+    public NodeAddresses(ClientConfig config, URI baseUrl) {
         this.config = config;
         this.baseUrl = baseUrl;
         target = new AtomicReference<>(new Target(0, baseUrl));
     }
 
-    Target getTarget() {
+    public Target getTarget() {
         return Objects.requireNonNull(target.get());
     }
 
     /** Returns whether the target has changed. Blocks on the lookup and the probes. */
-    boolean recordConnectFailure(Target failedTarget) {
+    public boolean recordConnectFailure(Target failedTarget) {
         if (!searching.compareAndSet(false, true)) {
             return false;
         }
@@ -52,7 +52,7 @@ final class NodeAddresses {
     }
 
     /** With an address in the URL, the certificate is still checked against the host name. */
-    HttpClient.Builder createHttpClientBuilder(Target destination) throws NoSuchAlgorithmException {
+    public HttpClient.Builder createHttpClientBuilder(Target destination) throws NoSuchAlgorithmException {
         HttpClient.Builder builder = config.createHttpClientBuilder();
         if (destination.index() > 0 && ApiUrls.usesTls(baseUrl)) {
             SSLContext configured = config.sslContext();

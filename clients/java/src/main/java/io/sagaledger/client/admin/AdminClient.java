@@ -7,18 +7,13 @@ import io.sagaledger.client.SagaledgerException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * The blocking client of the operator's tools. Unlike {@link io.sagaledger.client.SagaledgerClient}, it can address one
@@ -41,14 +36,14 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private final ClientConfig config;
-    private final HttpClient http;
+    private final AdminTransport transport;
 
     /** The index of the node that answered last. */
     private volatile int preferredNodeIndex;
 
     public AdminClient(ClientConfig config) {
         this.config = config;
-        http = config.createHttpClientBuilder().build();
+        transport = new AdminTransport(config);
     }
 
     /** Sends an idempotent request to one node after another, until one gives a final answer or the retry timeout ends. */
@@ -94,7 +89,7 @@ public final class AdminClient implements AutoCloseable {
     /** Makes one attempt and returns the response body. Throws {@link RefusedException} unless the status is 200. */
     public byte[] requestBytes(URI node, AdminRequest request) throws IOException, InterruptedException {
         URI url = ApiUrls.appendPath(node, request.path());
-        HttpResponse<byte[]> response = sendRequest(url, request);
+        HttpResponse<byte[]> response = transport.sendRequest(node, request);
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
             throw new RefusedException(
                     request.method() + " " + url,
@@ -114,7 +109,7 @@ public final class AdminClient implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        transport.close();
     }
 
     /** Tries every node at least once. */
@@ -137,29 +132,6 @@ public final class AdminClient implements AutoCloseable {
                 }
             }
             Thread.sleep(RETRY_DELAY);
-        }
-    }
-
-    /** The timeout of an {@link HttpRequest} would end at the response head, but a node can be paused within the body. */
-    private HttpResponse<byte[]> sendRequest(URI url, AdminRequest request) throws IOException, InterruptedException {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + config.token());
-        Object body = request.body();
-        if (body == null) {
-            builder.method(request.method(), HttpRequest.BodyPublishers.noBody());
-        } else {
-            builder.header("Content-Type", "application/json")
-                    .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(ApiJson.serialize(body)));
-        }
-        CompletableFuture<HttpResponse<byte[]>> response =
-                http.sendAsync(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
-        try {
-            return response.get(request.timeout().toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException exception) {
-            throw new IOException("no response from %s: %s".formatted(url, exception.getCause()), exception);
-        } catch (TimeoutException exception) {
-            throw new IOException("no response from %s within timeout=%s".formatted(url, request.timeout()), exception);
-        } finally {
-            response.cancel(true);
         }
     }
 
