@@ -21,3 +21,8 @@ The cost: such a write waits about 1.5 s. A follower looks up no keys, so the sh
 ## Test
 
 `LocalFaultScenarioTest.answersRetriesAtOtherSitesWhileTheOwnersReadsFail`. The unindexed range takes the same path, and has no test of its own.
+
+## Second attempt
+
+A model acting as an independent tester showed that the owner stayed `healthy` if each read failed only after 700 ms, because the report of 500 ms expired between two lookups.
+From the second failure in a row, the report now also covers the duration of a lookup. `LocalFaultScenarioTest.movesTheShardOfAnOwnerWhoseReadsFailSlowly` shows it.

@@ -69,6 +69,27 @@ class LocalFaultScenarioTest {
     }
 
     @Test
+    void movesTheShardOfAnOwnerWhoseReadsFailSlowly() {
+        CreateTransfer transfer = scenario.createTransfer(payer, payee, 1);
+        Response.Transfer original = scenario.executeTransfer("s3n1", transfer);
+        executeTransfers(200);
+        scenario.runFor(SECOND);
+        scenario.getNode("s1n1").getDisk().setReadsFail(true);
+        var readThreads = scenario.getNode("s1n1").findProcess().getReadThreads();
+
+        Operation retry = scenario.submitRequest("s3n1", transfer);
+        for (int readIndex = 0; readIndex < 5; readIndex++) {
+            readThreads.suspendTasks();
+            scenario.runFor(SECOND);
+            readThreads.resumeTasks();
+            scenario.runFor(SECOND / 100);
+        }
+
+        assertThat(retry.getResponse()).isEqualTo(original);
+        assertThat(scenario.getStatus("s1n1", 0).ownerSite()).isPositive();
+    }
+
+    @Test
     void refusesNoTransferOfOtherSitesWhileTheOwnersLogMemoryIsFull() {
         fillLogMemory("s1n1");
 

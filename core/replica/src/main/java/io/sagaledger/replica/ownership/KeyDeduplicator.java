@@ -23,7 +23,7 @@ final class KeyDeduplicator {
     private final OwnerPorts ports;
     private final EntryBuilder entry;
     private final Function<ForwardedWrite, @Nullable ForwardRefusal> ownerCheck;
-    private final Runnable onLookupFailed;
+    private final StorageFaultReporter storageFaults;
     private final LongPredicate historyFilter;
     private final ReservedHashes reservedHashes = new ReservedHashes();
     private final LongArrayDeque hashesInLogOrder = new LongArrayDeque();
@@ -47,8 +47,8 @@ final class KeyDeduplicator {
             OwnerPorts ports,
             EntryBuilder entry,
             Function<ForwardedWrite, @Nullable ForwardRefusal> ownerCheck,
-            Runnable onLookupFailed) {
-        this.onLookupFailed = onLookupFailed;
+            StorageFaultReporter storageFaults) {
+        this.storageFaults = storageFaults;
         this.ownerCheck = ownerCheck;
         this.ports = ports;
         this.entry = entry;
@@ -79,7 +79,8 @@ final class KeyDeduplicator {
         }
         switch (machine.checkKey(keyHash, forwarded.write(), historyFilter)) {
             case KeyUsage.Known known -> onKeyChecked(forwarded, keyHash, known == KeyUsage.Known.USED);
-            case KeyUsage.Unknown unknown ->
+            case KeyUsage.Unknown unknown -> {
+                Runnable onLookupFailed = storageFaults.startLookup();
                 ports.store()
                         .readHistory(
                                 forwarded.principal().participantId(),
@@ -93,6 +94,7 @@ final class KeyDeduplicator {
                                 // The local index matched the key. The origin reads its record again, and reports the
                                 // failure.
                                 _ -> onKeyChecked(forwarded, keyHash, true));
+            }
         }
     }
 

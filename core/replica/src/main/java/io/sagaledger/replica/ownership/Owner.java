@@ -78,7 +78,7 @@ final class Owner implements CallOwner {
         nextAcknowledgementNanosBySource =
                 new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
-        this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults::recordFailedLookup);
+        this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults);
         reconciliation = new ReconciliationGuard(ports, epoch);
         activateRequiredFeatureLevel();
     }
