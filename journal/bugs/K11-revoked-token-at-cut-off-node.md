@@ -1,8 +1,24 @@
 # K11: A cut-off node accepts a revoked token on its local routes
 
-[Access](../../docs/access.md) admits it. A node that has not applied a revocation accepts the token for `/metrics`, the console's data and `force-recovery`. One with an empty disk and no quorum accepts the
-revoked token of `init`. **Open.** `OperatorRoleTest.refusesARevokedTokenAtANodeThatHasNotAppliedTheRevocation` is expected to fail.
+The docs admitted it. A node that had not applied a revocation accepted the token for `/metrics`, the console's data and `force-recovery`. One with an empty disk and no quorum accepted the
+revoked token of `init`. **Fixed for `force-recovery`, and for every node that reaches one that knows the revocation. Given up for reads at a node that reaches none.**
 
-A node without a quorum cannot tell whether a token was revoked since. Refusing every token would disable the forced recovery, which exists only for that state.
+## Cause
 
-Left to try: a forced recovery needs the replies of two peers, so it could use the newest settings that any reachable replica has. That closes the case in which one of them knows the revocation.
+A node learned tokens only by applying its log, or by a confirmed read. Both need a quorum. After a reboot, a replica whose recovery is blocked does not even replay the revocations in its own log.
+
+## Fix
+
+`OperatorTokenExchange` asks the connected nodes for newer operator tokens every second, and `OperatorTokenFile` keeps them over a restart. `force-recovery` asks once more, checks the token again, and
+gets 503 unless two other sites have replied. A forced recovery needs those sites anyway, and a request to a lone node would otherwise take effect once it reconnects. The operator's valid token now also works at an empty node.
+
+Cost: two small frames per pair of nodes and second, and one file sync per change of the settings, at most five per second. Nodes of 0.3.0 are not asked, and count as having replied.
+
+## What remains
+
+A node that reaches no informed peer has the same input whether or not the token was revoked. It could only refuse every token, which would hide the metrics and `/v1/cluster/local` in every outage, where the runbook and the alerts need them.
+If no connected node knows a revocation, the forced recovery loses that revocation too.
+
+## Tests
+
+`RevokedTokenTest` and `OperatorRoleTest.refusesARouteWithoutQuorumIfAPeerKnowsTheRevocation`. `OperatorRoleTest.refusesARevokedTokenAtANodeThatHasNotAppliedTheRevocation` shows the remainder, and is expected to fail.

@@ -22,8 +22,7 @@ public enum Access {
     /** Throws an {@link ApiException} unless the authenticated {@code principal} has this access. */
     public void checkPrincipal(Principal principal, boolean write, SettingsCache settings) {
         if (principal.isOperator()) {
-            Response.Problem problem =
-                    settings.getNewest().operatorTokens().checkRole(principal, getRequiredRole(write));
+            Response.Problem problem = settings.getOperatorTokens().checkRole(principal, getRequiredRole(write));
             if (problem != null) {
                 throw ApiException.of(problem);
             }

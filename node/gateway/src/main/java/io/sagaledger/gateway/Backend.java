@@ -6,6 +6,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The node behind a gateway. Every method is called from any event loop and must not block. */
@@ -18,6 +19,16 @@ public interface Backend {
 
     /** Returns the newest settings that this node has applied. Called for every request. */
     Settings getSettings();
+
+    /** Returns settings of which only the version and the operator tokens count. They can be newer than {@link #getSettings}. */
+    default Settings getOperatorTokenExcerpt() {
+        return getSettings();
+    }
+
+    /** Updates {@link #getOperatorTokenExcerpt} from the connected nodes, and returns whether those span a majority of sites. */
+    default CompletableFuture<Boolean> refreshOperatorTokens() {
+        return CompletableFuture.completedFuture(true);
+    }
 
     ClusterView getClusterView();
 

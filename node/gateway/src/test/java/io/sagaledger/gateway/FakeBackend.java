@@ -103,6 +103,8 @@ class FakeBackend implements Backend {
             .limit(SHARD_COUNT)
             .toList();
 
+    volatile Settings peerTokenExcerpt = Settings.EMPTY;
+    private volatile Settings tokenExcerpt = Settings.EMPTY;
     volatile Settings localSettings = INITIAL_SETTINGS;
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
     volatile boolean hasQuorum = true;
@@ -308,8 +310,25 @@ class FakeBackend implements Backend {
     }
 
     @Override
+    public Settings getOperatorTokenExcerpt() {
+        return tokenExcerpt;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> refreshOperatorTokens() {
+        tokenExcerpt = peerTokenExcerpt;
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public List<ExtraRoute> getExtraRoutes() {
         return List.of(
+                new ExtraRoute(
+                                "POST",
+                                "/v1/deferred",
+                                Access.OPERATOR,
+                                (_, body) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body)))
+                        .withDeferredAuditing("deferred"),
                 new ExtraRoute(
                         "POST",
                         "/echo/{type}",

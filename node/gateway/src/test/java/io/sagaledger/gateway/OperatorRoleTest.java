@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.OperatorRole;
 import io.sagaledger.model.OperatorTokens;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.operation.settings.GetSettings;
 import java.io.BufferedReader;
@@ -100,6 +101,16 @@ class OperatorRoleTest extends GatewayTestBase {
 
             assertThat(response.readLine()).contains("401");
         }
+    }
+
+    @Test
+    void refusesARouteWithoutQuorumIfAPeerKnowsTheRevocation() throws Exception {
+        assertThat(sendUnchecked(buildRequest("admin", "POST /v1/deferred", "")).statusCode())
+                .isEqualTo(200);
+        backend.peerTokenExcerpt = Settings.EMPTY.withVersion(3);
+
+        assertThat(sendUnchecked(buildRequest("admin", "POST /v1/deferred", "")).statusCode())
+                .isEqualTo(401);
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.sagaledger.server;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.server.access.OperatorTokenExchange;
+import io.sagaledger.server.access.OperatorTokenFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.config.NodeConfig;
@@ -11,6 +13,7 @@ import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -111,13 +114,28 @@ public final class Node implements AutoCloseable {
         context.threads.startThreads();
         NodeStorage storage = replicas.openStorage();
         FrameDispatcher frames = new FrameDispatcher(
-                context.threads, storage, monitoring.latencies, context.admission, monitoring.requestWindow);
+                context.threads,
+                storage,
+                monitoring.latencies,
+                context.admission,
+                monitoring.requestWindow,
+                context.operatorTokens);
+        startTokenExchange();
         replicas.startReplicas(storage, frames);
         monitoring.startMonitoring(storage, frames);
         context.threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
         startRetentionAdoption();
         startBackup();
         hasUnsentResponses = api.startGateway()::hasUnsentResponses;
+    }
+
+    private void startTokenExchange() throws IOException {
+        var file = new OperatorTokenFile(new LocalFileSystem(context.config.dataDirectory()), context.operatorTokens);
+        file.loadTokens();
+        context.threads.scheduleBlockingTask(OperatorTokenFile.SAVE_INTERVAL, file::saveChanges);
+        context.threads.scheduleTask(OperatorTokenExchange.POLL_INTERVAL, () -> {
+            var _ = context.operatorTokens.queryPeers();
+        });
     }
 
     private void pollFeatureLevel() {

@@ -94,6 +94,7 @@ final class NodeApi {
                 config, context.membership, threads.placement, threads.consensus, finalizer, context.tls);
         return new NodeBackend(
                 context.requests,
+                context.operatorTokens,
                 context.logClock,
                 monitoring.health,
                 context.metrics,

@@ -7,6 +7,7 @@ import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.Settings;
+import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
@@ -14,12 +15,14 @@ import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The node as its gateway sees it. */
 final class NodeBackend implements Backend {
 
     private final RequestDispatcher requests;
+    private final OperatorTokenExchange operatorTokens;
 
     private final LogClock logClock;
     private final HealthMonitor health;
@@ -29,12 +32,14 @@ final class NodeBackend implements Backend {
 
     NodeBackend(
             RequestDispatcher requests,
+            OperatorTokenExchange operatorTokens,
             LogClock logClock,
             HealthMonitor health,
             MetricRegistry metrics,
             RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
+        this.operatorTokens = operatorTokens;
 
         this.logClock = logClock;
         this.health = health;
@@ -51,6 +56,16 @@ final class NodeBackend implements Backend {
     @Override
     public Settings getSettings() {
         return requests.getSettings();
+    }
+
+    @Override
+    public Settings getOperatorTokenExcerpt() {
+        return operatorTokens.getExcerpt();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> refreshOperatorTokens() {
+        return operatorTokens.queryPeers();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.adapter.NodeArchivePorts;
 import io.sagaledger.server.admission.AdmissionController;
@@ -48,6 +49,7 @@ final class NodeContext {
     final ApprovalPoster approvals;
     final AdmissionController admission;
     final RequestDispatcher requests;
+    final OperatorTokenExchange operatorTokens;
     final MetricRegistry metrics = new MetricRegistry();
     final PeerMetrics peerMetrics = new PeerMetrics();
     final LogClock logClock = new LogClock();
@@ -80,6 +82,11 @@ final class NodeContext {
                 logClock::getWallTime);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
+        operatorTokens = new OperatorTokenExchange(
+                node,
+                requests::getSettings,
+                descriptions::listNodes,
+                (peer, frame) -> transport.sendFrame(peer, Lane.CONSOLE, OperatorTokenExchange.EXCHANGE_WORKER, frame));
     }
 
     FrameSender createSender(Lane lane) {

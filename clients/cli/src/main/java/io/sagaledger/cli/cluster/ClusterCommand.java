@@ -4,6 +4,7 @@ import io.sagaledger.cli.api.ApiInvocation;
 import io.sagaledger.cli.api.ConnectionOptions;
 import io.sagaledger.cli.api.Table;
 import io.sagaledger.client.ApiJson;
+import io.sagaledger.client.admin.RefusedException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.ClusterDirectory;
 import io.sagaledger.server.config.NodeAddress;
@@ -275,12 +276,14 @@ public final class ClusterCommand {
                             + "If the absent machines are gone, first start empty nodes for them: "
                             + "that recovers without loss unless three disks were lost");
         }
-        // A node with an empty disk knows only the token of init, which the other nodes may know as revoked.
+        // A node of release 0.3.0 with an empty disk knows only the token of init, which the other nodes may know as
+        // revoked.
         try (ClusterApi client = new ClusterApi(connection.createConfig());
                 ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
             List<ClusterApi.Node> nodes =
                     nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
+            List<String> refusals = new ArrayList<>();
             for (ClusterApi.Node node : nodes) {
                 Optional<ClusterApi.LocalState> state = client.findLocalState(node);
                 ClusterApi nodeClient = state.isPresent() ? client : initialClient;
@@ -291,15 +294,25 @@ public final class ClusterCommand {
                 List<Integer> shards =
                         state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
                 if (!shards.isEmpty()) {
-                    nodeClient.forceRecovery(node);
+                    try {
+                        nodeClient.forceRecovery(node);
+                    } catch (RefusedException refusal) {
+                        // A node that is cut off must not prevent the recovery of the others.
+                        refusals.add("node=%s: %s".formatted(node.id(), refusal.getMessage()));
+                        continue;
+                    }
                     forcedShards.addAll(shards);
                     System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
                 }
             }
-            if (forcedShards.isEmpty()) {
-                System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
-            } else {
+            refusals.forEach(refusal -> System.err.println("Not forced: " + refusal));
+            if (!forcedShards.isEmpty()) {
                 LostControlsReport.printReport(connection.createConfig(), forcedShards);
+            } else if (refusals.isEmpty()) {
+                System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
+            }
+            if (!refusals.isEmpty()) {
+                throw new IOException("%d nodes with blocked shards refused the request".formatted(refusals.size()));
             }
         }
     }

@@ -7,7 +7,6 @@ import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
@@ -79,10 +78,9 @@ final class Authenticator {
     }
 
     private @Nullable Credential findCredential(String tokenHash) {
-        Settings newest = settings.getNewest();
-        Principal principal = newest.tokens().get(tokenHash);
+        Principal principal = settings.getNewest().tokens().get(tokenHash);
         if (principal == null) {
-            principal = findOperator(newest.operatorTokens(), tokenHash);
+            principal = findOperator(settings.getOperatorTokens(), tokenHash);
         }
         return principal == null ? null : new Credential(principal, tokenHash);
     }

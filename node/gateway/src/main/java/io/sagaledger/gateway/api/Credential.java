@@ -3,7 +3,6 @@ package io.sagaledger.gateway.api;
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
 
 /** An authenticated caller, with the token hash by which a long-lived stream detects revocation. */
@@ -15,9 +14,8 @@ record Credential(Principal principal, String tokenHash) {
     static final Credential ANONYMOUS = new Credential(new Principal(Integer.MAX_VALUE, Integer.MAX_VALUE), "");
 
     boolean isRevoked(SettingsCache settings) {
-        Settings newest = settings.getNewest();
         return principal.isOperator()
-                ? newest.operatorTokens().findRole(principal) == null
-                : !newest.tokens().containsKey(tokenHash);
+                ? settings.getOperatorTokens().findRole(principal) == null
+                : !settings.getNewest().tokens().containsKey(tokenHash);
     }
 }

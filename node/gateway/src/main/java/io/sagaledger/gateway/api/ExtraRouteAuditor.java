@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Runs extra routes, and records their calls in the audit log. Confined to one event loop. */
 final class ExtraRouteAuditor {
@@ -35,8 +36,18 @@ final class ExtraRouteAuditor {
         }
         var request = new RecordAction(principal.tokenId(), describeCall(auditing.action(), route, parameters, body));
         if (auditing.deferred()) {
-            return route.handler()
-                    .handleRequest(parameters, body)
+            return context.gateway()
+                    .backend()
+                    .refreshOperatorTokens()
+                    .thenComposeAsync(
+                            hasMajority -> {
+                                Response.Problem refusal = findRefusal(principal, hasMajority);
+                                return refusal == null
+                                        ? route.handler().handleRequest(parameters, body)
+                                        : CompletableFuture.completedFuture(
+                                                new HttpReply.Problem(ApiException.of(refusal)));
+                            },
+                            context.eventLoop())
                     .thenApplyAsync(
                             reply -> {
                                 if (reply instanceof HttpReply.Content) {
@@ -51,6 +62,18 @@ final class ExtraRouteAuditor {
         return recorded.thenCompose(response -> isRefusal(response)
                 ? CompletableFuture.completedFuture(new HttpReply.Problem(ApiException.of((Response.Problem) response)))
                 : route.handler().handleRequest(parameters, body));
+    }
+
+    /** No shard checks the token of a route with deferred auditing, so the connected nodes do. */
+    private Response.@Nullable Problem findRefusal(Principal principal, boolean hasMajority) {
+        if (context.gateway().settings().getOperatorTokens().findRole(principal) == null) {
+            return Credential.INVALID_TOKEN;
+        }
+        return hasMajority
+                ? null
+                : new Response.Problem(
+                        ErrorCode.NO_QUORUM,
+                        "This node reaches fewer than two other sites, so it cannot verify the token. The request had no effect.");
     }
 
     /** The cluster submits it, because the shards may know the caller's token as revoked. */

@@ -138,12 +138,7 @@ public final class HttpRouter implements RequestHandler {
 
     private int selectMemoryShare(Principal principal) {
         return principal.isOperator()
-                        && context.gateway()
-                                        .settings()
-                                        .getNewest()
-                                        .operatorTokens()
-                                        .findRole(principal)
-                                != OperatorRole.ADMIN
+                        && context.gateway().settings().getOperatorTokens().findRole(principal) != OperatorRole.ADMIN
                 ? READ_ONLY_OPERATOR_SHARE_ID
                 : principal.participantId();
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Backend;
+import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.GetSettings;
 import java.util.Objects;
@@ -17,6 +18,10 @@ public final class SettingsCache {
 
     public Settings getNewest() {
         return selectNewer(backend.getSettings(), Objects.requireNonNull(newestResponse.get()));
+    }
+
+    public OperatorTokens getOperatorTokens() {
+        return selectNewer(getNewest(), backend.getOperatorTokenExcerpt()).operatorTokens();
     }
 
     /** Returns a confirmed read, which transfers the settings only if they are newer than these. */

@@ -1,5 +1,6 @@
 package io.sagaledger.server.adapter;
 
+import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
@@ -25,6 +26,7 @@ public final class FrameDispatcher implements FrameReceiver {
     private final LatencyCollector latencies;
     private final AdmissionController admission;
     private final RequestWindow requestWindow;
+    private final OperatorTokenExchange operatorTokens;
     /** Client requests share the actors' queues, but take none of the frames' memory. */
     private final Map<Actor<?>, AtomicLong> queuedBytesByActor = new ConcurrentHashMap<>();
 
@@ -36,7 +38,9 @@ public final class FrameDispatcher implements FrameReceiver {
             NodeStorage storage,
             LatencyCollector latencies,
             AdmissionController admission,
-            RequestWindow requestWindow) {
+            RequestWindow requestWindow,
+            OperatorTokenExchange operatorTokens) {
+        this.operatorTokens = operatorTokens;
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;
@@ -60,6 +64,8 @@ public final class FrameDispatcher implements FrameReceiver {
             case CONSOLE -> {
                 if (worker == RequestReporter.REPORT_WORKER) {
                     requestWindow.queueReport(payload);
+                } else if (worker == OperatorTokenExchange.EXCHANGE_WORKER) {
+                    operatorTokens.onFrame(sourceNode, payload);
                 } else {
                     latencies.onFrame(sourceNode, payload);
                 }
