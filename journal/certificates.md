@@ -15,7 +15,7 @@ issuer's name from the first certificate of `ca.crt` and signed with `ca.key`, s
 Files are not replaced together, so a node validates the whole set, and reports a defect only if two polls see it. The API and peer identities load
 as one unit: by default they are one file, and the API must not serve a certificate that the peer checks refused.
 
-Open connections are kept, so that a renewal cannot cause a takeover. The cost is that a retired authority's connections last until a restart.
+Sessions are kept, so that a renewal cannot cause a takeover, unless their certificate is [no longer trusted](bugs/K12-retired-authority-keeps-connections.md).
 
 ## Readiness
 

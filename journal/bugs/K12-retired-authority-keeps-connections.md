@@ -1,9 +1,24 @@
-# K12: Sessions under a retired authority last until a restart
+# K12: Sessions under a retired authority lasted until a restart
 
-[Certificates](../certificates.md) admits it. After `--authority retire`, a peer that connected with a certificate of that authority keeps its session. **Open.**
-`PeerTransportTest.endsTheSessionOfADialerWhoseAuthorityWasRetired` is expected to fail.
+The docs admitted it. After `--authority retire`, a peer that had connected with a certificate of that authority kept its session. **Fixed.**
 
-Certificates are checked only in a handshake, and a session outlives its connection while datagrams carry it. Ending every session of the old authority at the reload would end all of the cluster's
-sessions together, for longer than a lease.
+## Cause
 
-Left to try: let each dialer replace its connection when its own certificate changes, record the latest handshake's chain in the session, and end a session whose chain is no longer trusted.
+Certificates were checked only in a handshake, and a session outlives its connection while datagrams carry it.
+
+## Fix
+
+Both ends of a session keep the chain of its latest handshake (`PeerAuthentication`), and verify it again when the node loads other files. The acceptor ends an untrusted session at once.
+
+That alone would end every session of a correct change of authority, all together and for longer than a lease. So after each reload a dialer opens a second connection, which resumes the session, and only then gives up the first.
+The acceptor thus knows the new certificate before the old authority is retired. A dialer ends an untrusted session if no such handshake has succeeded within 3 s. No frame changed.
+
+An expired certificate ends its sessions at the peer's next reload, such as its own renewal, and not at the expiry. The certificates from `init` all expire in the same second, so a timer would stop a cluster that
+the docs promise to keep connected.
+
+Cost: one handshake per link and reload, and data that was in flight is sent again. For 20 s part of the traffic travels as datagrams. A renewal after an expiry separates the renewed nodes from the others until those are renewed too.
+A dialer of 0.3.0 does not renew its connections, so it reconnects when the authority is retired.
+
+## Tests
+
+In `PeerTransportTest`: `endsTheSessionOfADialerWhoseAuthorityWasRetired`, `endsTheSessionToAnAcceptorWhoseAuthorityWasRetired`, `endsTheSessionOfAnExpiredCertificateAtTheNextReload` and `keepsTheSessionThroughAChangeOfAuthority`.

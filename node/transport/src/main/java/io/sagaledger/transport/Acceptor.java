@@ -15,6 +15,9 @@ final class Acceptor extends ChannelInitializer<Channel> {
     /** Anybody can open such connections, so the oldest is closed before they exhaust the file descriptors. */
     private static final int MAX_UNIDENTIFIED_CONNECTIONS = 128;
 
+    /** Limits how long the signature checks after a reload delay the event loop. */
+    private static final int MAX_VERIFICATIONS_PER_CALL = 4;
+
     private final SequencedSet<Channel> unidentifiedConnections = new LinkedHashSet<>();
     private final TransportConfig config;
     private final DatagramEndpoint endpoint;
@@ -35,9 +38,19 @@ final class Acceptor extends ChannelInitializer<Channel> {
             var _ = unidentifiedConnections.removeFirst().close();
         }
         if (config.tls() != null) {
-            channel.pipeline().addLast(config.tls().get().createAcceptorHandler(channel.alloc()));
+            channel.pipeline()
+                    .addLast(
+                            PeerAuthentication.selectTls(config.tls(), channel).createAcceptorHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new StreamRecordDecoder(), new InboundConnection(config, this, channel));
+    }
+
+    void closeUntrustedSessions() {
+        sessions.values().stream()
+                .filter(InboundSession::needsVerification)
+                .limit(MAX_VERIFICATIONS_PER_CALL)
+                .toList()
+                .forEach(InboundSession::closeIfUntrusted);
     }
 
     /** Returns the peers that have a session. Unlike the other methods, it is thread-safe. */

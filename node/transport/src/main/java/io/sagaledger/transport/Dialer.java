@@ -105,7 +105,8 @@ final class Dialer {
             pipeline.addLast(tunnel);
         }
         if (config.tls() != null) {
-            pipeline.addLast(config.tls().get().createDialerHandler(channel.alloc(), getNodeName(node)));
+            pipeline.addLast(PeerAuthentication.selectTls(config.tls(), channel)
+                    .createDialerHandler(channel.alloc(), getNodeName(node)));
         }
         pipeline.addLast(new StreamRecordDecoder(), handler);
     }

@@ -13,12 +13,14 @@ import org.slf4j.LoggerFactory;
 final class InboundSession implements SessionSockets.PacketHandler {
     private static final Logger LOG = LoggerFactory.getLogger(InboundSession.class);
 
+    private final TransportConfig config;
     private final Handshake handshake;
     private final String sourceName;
     private final SessionSockets sockets;
     private final SessionReceiver receiver;
     private final IdleTimeout idleTimeout;
     private final Consumer<InboundSession> onClosed;
+    private PeerAuthentication authentication;
     private boolean closed;
 
     InboundSession(
@@ -28,6 +30,8 @@ final class InboundSession implements SessionSockets.PacketHandler {
             Handshake handshake,
             Channel connection,
             Consumer<InboundSession> onClosed) {
+        this.config = config;
+        authentication = new PeerAuthentication(config, connection);
         this.handshake = handshake;
         this.onClosed = onClosed;
         int sourceNode = handshake.sourceNode();
@@ -50,8 +54,20 @@ final class InboundSession implements SessionSockets.PacketHandler {
             return false;
         }
         idleTimeout.recordInput();
+        authentication = new PeerAuthentication(config, connection);
         sockets.replaceConnection(connection);
         return true;
+    }
+
+    boolean needsVerification() {
+        return authentication.needsVerification();
+    }
+
+    void closeIfUntrusted() {
+        if (!authentication.isTrusted()) {
+            LOG.warn("Closing the session from {}: its certificate is no longer trusted", sourceName);
+            close();
+        }
     }
 
     @Override

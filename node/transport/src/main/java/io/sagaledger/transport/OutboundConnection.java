@@ -35,7 +35,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<StreamRecord>
     }
 
     private final Handshake handshake;
-    private final Listener listener;
+    private Listener listener;
     private @Nullable Channel channel;
     private @Nullable IdleTimeout handshakeTimeout;
     private boolean accepted;
@@ -62,6 +62,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<StreamRecord>
                         .addListener(_ -> reportFailure(Failure.CLOSED, "the connection was closed"));
             }
         });
+    }
+
+    void setListener(Listener replacement) {
+        listener = replacement;
     }
 
     boolean isAccepted() {

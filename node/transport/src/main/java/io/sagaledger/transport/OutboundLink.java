@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +33,12 @@ final class OutboundLink implements OutboundConnection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
     private static final long REDIAL_DELAY_MILLIS = 100;
     private static final int QUEUE_CHUNK_SIZE = 256;
+
+    /** Spreads the handshakes of all links after a reload, and separates the attempts of one. */
+    private static final long MAX_RENEWAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** How long a session with an untrusted certificate waits for a handshake that shows the peer's present one. */
+    private static final long RENEWAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Dialer dialer;
     private final EventLoop eventLoop;
@@ -57,6 +64,17 @@ final class OutboundLink implements OutboundConnection.Listener {
     private @Nullable OutboundSession session;
     /** When the first frame in the queue may be sent, if the pacer has reserved a time for it. */
     private OptionalLong reservedNanos = OptionalLong.empty();
+
+    /** The connection that presents the reloaded certificates, while {@code connection} still carries the session. */
+    private @Nullable OutboundConnection renewal;
+
+    /** When the session was first seen with outdated certificates. */
+    private OptionalLong outdatedNanos = OptionalLong.empty();
+
+    private long nextRenewalNanos;
+
+    /** Whether {@code connection} started as {@code renewal}. */
+    private boolean renewed;
 
     private boolean backingOff;
     private @Nullable String reportedFailure;
@@ -120,11 +138,12 @@ final class OutboundLink implements OutboundConnection.Listener {
     void maintainConnection(long keepaliveNanos) {
         if (session != null && session.isStreamStalled()) {
             onFailed(Failure.TIMEOUT, "TCP delivers nothing, although UDP does");
-        } else if (session != null && connection != null && session.needsNewStream()) {
+        } else if (session != null && connection != null && renewal == null && session.needsNewStream()) {
             connection.close();
             connection = null;
             session.closeStream();
         }
+        renewCertificates();
         OutboundSession current = session;
         if (current != null) {
             status = current.getStatus();
@@ -137,6 +156,44 @@ final class OutboundLink implements OutboundConnection.Listener {
         if (current != null || type == ConnectionType.INTERACTIVE) {
             openConnectionIfClosed();
         }
+    }
+
+    /** Replaces the connection after a reload, so that both ends know each other's present certificate without an interruption of the session. */
+    private void renewCertificates() {
+        OutboundSession current = session;
+        if (current == null || !current.getAuthentication().isOutdated()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        if (outdatedNanos.isEmpty()) {
+            outdatedNanos = OptionalLong.of(nowNanos);
+            nextRenewalNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_RENEWAL_DELAY_NANOS);
+        }
+        if (nowNanos - outdatedNanos.getAsLong() > RENEWAL_TIMEOUT_NANOS
+                && !current.getAuthentication().isTrusted()) {
+            endSession(Failure.REFUSED, "its certificate is no longer trusted");
+        } else if (renewal == null
+                && connection != null
+                && connection.isAccepted()
+                && nowNanos - nextRenewalNanos >= 0) {
+            renewal = new OutboundConnection(current.getResumptionHandshake(), new RenewalListener());
+            renewal.dialPeer(dialer, segmentLimit);
+        }
+    }
+
+    /** Closes {@code connection} in favor of {@code renewal}, and returns whether there was one. */
+    private boolean trySwitchToRenewal() {
+        OutboundConnection replacement = renewal;
+        if (replacement == null) {
+            return false;
+        }
+        Objects.requireNonNull(connection).close();
+        Objects.requireNonNull(session).closeStream();
+        replacement.setListener(this);
+        connection = replacement;
+        renewal = null;
+        renewed = true;
+        return true;
     }
 
     void closeSession() {
@@ -184,6 +241,7 @@ final class OutboundLink implements OutboundConnection.Listener {
         if (connection != null || backingOff || eventLoop.isShuttingDown()) {
             return;
         }
+        renewed = false;
         connection = new OutboundConnection(
                 session == null ? dialer.createHandshake(node) : session.getResumptionHandshake(), this);
         connection.dialPeer(dialer, segmentLimit);
@@ -194,8 +252,9 @@ final class OutboundLink implements OutboundConnection.Listener {
         if (session == null) {
             session = dialer.createSession(channel, handshake, type, this::endSession);
         } else {
-            session.resumeStream(channel);
+            session.resumeStream(channel, renewed);
         }
+        outdatedNanos = OptionalLong.empty();
         peerDescription = description;
         peerResponding = true;
         if (reportedFailure != null) {
@@ -222,6 +281,10 @@ final class OutboundLink implements OutboundConnection.Listener {
 
     @Override
     public void onFailed(Failure failure, String reason) {
+        // The acceptor closes the previous connection before it answers the renewal.
+        if (trySwitchToRenewal()) {
+            return;
+        }
         OutboundSession current = session;
         if (current == null || failure == Failure.REFUSED || !current.isAnsweringDatagrams()) {
             endSession(failure, reason);
@@ -237,6 +300,10 @@ final class OutboundLink implements OutboundConnection.Listener {
     }
 
     private void endSession(Failure failure, String reason) {
+        if (renewal != null) {
+            renewal.close();
+            renewal = null;
+        }
         closeConnection(failure, reason);
         if (session != null) {
             session.close();
@@ -277,6 +344,30 @@ final class OutboundLink implements OutboundConnection.Listener {
     private void endBackoff() {
         backingOff = false;
         drainQueue();
+    }
+
+    /** A renewal that fails leaves the session on its previous connection. */
+    private final class RenewalListener implements OutboundConnection.Listener {
+        @Override
+        public void onAccepted(Channel channel, Handshake handshake, byte[] description) {
+            trySwitchToRenewal();
+            OutboundLink.this.onAccepted(channel, handshake, description);
+        }
+
+        @Override
+        public void onAcknowledgement(ByteReader packet) {
+            throw new IllegalStateException("an acknowledgement preceded the acceptance of the renewal");
+        }
+
+        @Override
+        public void onWritable() {}
+
+        @Override
+        public void onFailed(Failure failure, String reason) {
+            renewal = null;
+            nextRenewalNanos = System.nanoTime() + MAX_RENEWAL_DELAY_NANOS;
+            LOG.debug("Cannot renew the {} connection to {}: {}", type, dialer.getNodeName(node), reason);
+        }
     }
 
     /** Has at most one call of {@link #drainQueue} waiting in an executor. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The dialing end of a session, which outlives its connections. It runs a {@link SessionSender} on the event loop. */
 final class OutboundSession {
+    private final TransportConfig config;
     private final EventLoop eventLoop;
     private final Handshake handshake;
     private final IdleTimeout idleTimeout;
@@ -27,6 +28,7 @@ final class OutboundSession {
 
     private @Nullable TcpLossDetector lossDetector;
     private @Nullable ScheduledFuture<?> timer;
+    private PeerAuthentication authentication;
     private long timerNanos;
     private boolean closed;
 
@@ -38,6 +40,8 @@ final class OutboundSession {
             Handshake handshake,
             boolean wideArea,
             BiConsumer<Failure, String> onFailed) {
+        this.config = config;
+        authentication = new PeerAuthentication(config, connection);
         this.handshake = handshake;
         this.onFailed = onFailed;
         eventLoop = connection.eventLoop();
@@ -63,10 +67,20 @@ final class OutboundSession {
         sender.onStreamClosed();
     }
 
-    void resumeStream(Channel connection) {
+    PeerAuthentication getAuthentication() {
+        return authentication;
+    }
+
+    /** {@code renewed} tells that the previous connection had not failed. */
+    void resumeStream(Channel connection, boolean renewed) {
+        authentication = new PeerAuthentication(config, connection);
         sockets.replaceConnection(connection);
         idleTimeout.recordInput();
-        sender.onStreamOpened(System.nanoTime());
+        if (renewed) {
+            sender.onStreamRenewed(System.nanoTime());
+        } else {
+            sender.onStreamOpened(System.nanoTime());
+        }
         startStream(connection);
     }
 

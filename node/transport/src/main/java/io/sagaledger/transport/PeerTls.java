@@ -5,12 +5,18 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 
@@ -22,11 +28,13 @@ public final class PeerTls {
     private static final String PROTOCOL = "TLSv1.3";
     private static final int NO_PORT = -1;
 
+    private final List<X509Certificate> authorities;
     private final SslContext dialerContext;
     private final SslContext acceptorContext;
 
     /** Uses BoringSSL where its native library loads. */
     public PeerTls(List<X509Certificate> authorities, TlsIdentity identity) throws SSLException {
+        this.authorities = authorities;
         dialerContext = SslContextBuilder.forClient()
                 .keyManager(identity.privateKey(), identity.chain())
                 .trustManager(authorities)
@@ -46,6 +54,31 @@ public final class PeerTls {
 
     SslHandler createAcceptorHandler(ByteBufAllocator allocator) {
         return acceptorContext.newHandler(allocator);
+    }
+
+    boolean trustsChain(List<X509Certificate> chain) {
+        return !chain.isEmpty() && findVerificationFailure(authorities, chain).isEmpty();
+    }
+
+    /** Returns why a handshake with {@code authorities} would refuse {@code chain} now. */
+    public static Optional<String> findVerificationFailure(
+            List<X509Certificate> authorities, List<X509Certificate> chain) {
+        try {
+            KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+            anchors.load(null, null);
+            for (X509Certificate authority : authorities) {
+                anchors.setCertificateEntry(Certificates.computeFingerprint(authority), authority);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(anchors);
+            ((X509TrustManager) factory.getTrustManagers()[0])
+                    .checkClientTrusted(
+                            chain.toArray(X509Certificate[]::new),
+                            chain.getFirst().getPublicKey().getAlgorithm());
+            return Optional.empty();
+        } catch (GeneralSecurityException | IOException exception) {
+            return Optional.of(String.valueOf(exception.getMessage()));
+        }
     }
 
     static boolean hasPeerName(SslHandler handler, String name) {

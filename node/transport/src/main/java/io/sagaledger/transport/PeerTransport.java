@@ -87,7 +87,11 @@ public final class PeerTransport implements AutoCloseable {
     }
 
     private void maintainConnections() {
-        peers.values().forEach(peer -> peer.maintainConnections(acceptor != null));
+        Acceptor listener = acceptor;
+        peers.values().forEach(peer -> peer.maintainConnections(listener != null));
+        if (listener != null) {
+            listener.closeUntrustedSessions();
+        }
         long[] queueDelayNanos = peers.entrySet().stream()
                 .filter(peer -> config.wideAreaPeers().test(peer.getKey()))
                 .map(peer -> peer.getValue().getLink(ConnectionType.INTERACTIVE))

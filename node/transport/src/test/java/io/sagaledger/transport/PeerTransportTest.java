@@ -23,6 +23,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -225,25 +228,91 @@ class PeerTransportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K12", withExceptions = MultipleFailuresError.class)
     void endsTheSessionOfADialerWhoseAuthorityWasRetired() throws Exception {
         CertificateAuthority retired = new CertificateAuthority("retired");
         var acceptorTls = new AtomicReference<>(createTls(retired, "node2"));
-        InetSocketAddress address = createTransport(createReloadableConfig(ACCEPTOR, acceptorTls::get))
-                .startListening(
-                        new InetSocketAddress(LOOPBACK, 0),
-                        (source, lane, worker, payload) -> deliveries.add(new Delivery(source, lane, worker, payload)));
+        InetSocketAddress address = startReloadableAcceptor(acceptorTls::get);
         PeerTransport dialer = createTransport(createConfig(DIALER, createTls(retired, "node1")));
         dialer.setPeerAddress(ACCEPTOR, address);
         dialer.sendFrame(ACCEPTOR, Lane.SHARD, 0, PAYLOAD);
         assertThat(deliveries.take().payload()).isEqualTo(PAYLOAD);
 
         acceptorTls.set(createTls(new CertificateAuthority("current"), "node2"));
-        Thread.sleep(2_000);
+        waitUntil(() -> !dialer.isConnected(ACCEPTOR));
         dialer.sendFrame(ACCEPTOR, Lane.SHARD, 0, PAYLOAD);
 
-        Delivery delivery = deliveries.poll(10, TimeUnit.SECONDS);
-        assertAll(() -> assertThat(delivery).isNull());
+        assertThat(deliveries.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void endsTheSessionToAnAcceptorWhoseAuthorityWasRetired() throws Exception {
+        CertificateAuthority retired = new CertificateAuthority("retired");
+        var dialerTls = new AtomicReference<>(createTls(retired, "node1"));
+        PeerTransport dialer = createTransport(createReloadableConfig(DIALER, dialerTls::get));
+        dialer.setPeerAddress(ACCEPTOR, startAcceptor(createTls(retired, "node2")));
+        waitUntil(() -> dialer.isConnected(ACCEPTOR));
+
+        dialerTls.set(createTls(new CertificateAuthority("current"), "node1"));
+        waitUntil(() -> !dialer.isConnected(ACCEPTOR));
+        dialer.sendFrame(ACCEPTOR, Lane.SHARD, 0, PAYLOAD);
+
+        assertThat(deliveries.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void endsTheSessionOfAnExpiredCertificateAtTheNextReload() throws Exception {
+        CertificateAuthority authority = new CertificateAuthority("test");
+        TlsIdentity identity = authority
+                .issueCredentials("node1", "localhost", Duration.ofSeconds(4))
+                .parseIdentity();
+        var acceptorTls = new AtomicReference<>(createTls(authority, "node2"));
+        PeerTransport dialer =
+                createTransport(createConfig(DIALER, new PeerTls(List.of(authority.getCertificate()), identity)));
+        dialer.setPeerAddress(ACCEPTOR, startReloadableAcceptor(acceptorTls::get));
+        Instant expiryTime = identity.chain().getFirst().getNotAfter().toInstant();
+        waitUntil(() -> Instant.now().isAfter(expiryTime.plusMillis(300)));
+        assertThat(dialer.isConnected(ACCEPTOR)).isTrue();
+
+        acceptorTls.set(createTls(authority, "node2"));
+
+        waitUntil(() -> !dialer.isConnected(ACCEPTOR));
+    }
+
+    /** A session that ended would drop frames, or leave its peer disconnected. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheSessionThroughAChangeOfAuthority(boolean dialerHasUdpSocket) throws Exception {
+        CertificateAuthority previous = new CertificateAuthority("previous");
+        CertificateAuthority next = new CertificateAuthority("next");
+        List<X509Certificate> both = List.of(previous.getCertificate(), next.getCertificate());
+        var dialerTls = new AtomicReference<>(createTls(both, previous, "node1"));
+        var acceptorTls = new AtomicReference<>(createTls(both, previous, "node2"));
+        PeerTransport dialer = createTransport(createReloadableConfig(DIALER, dialerTls::get));
+        if (dialerHasUdpSocket) {
+            dialer.startListening(new InetSocketAddress(LOOPBACK, 0), (_, _, _, _) -> {});
+        }
+        dialer.setPeerAddress(ACCEPTOR, startReloadableAcceptor(acceptorTls::get));
+        waitUntil(() -> dialer.isConnected(ACCEPTOR));
+
+        dialerTls.set(createTls(both, next, "node1"));
+        assertUninterruptedDelivery(dialer);
+        acceptorTls.set(createTls(next, "node2"));
+        dialerTls.set(createTls(next, "node1"));
+        assertUninterruptedDelivery(dialer);
+
+        assertThat(dialer.getPeersWithUnrepairedLoss()).isEmpty();
+    }
+
+    private void assertUninterruptedDelivery(PeerTransport dialer) throws InterruptedException {
+        int frameCount = 1_500;
+        for (int worker = 0; worker < frameCount; worker++) {
+            dialer.sendFrame(ACCEPTOR, Lane.CONSENSUS, worker, PAYLOAD);
+            assertThat(dialer.isConnected(ACCEPTOR)).isTrue();
+            Thread.sleep(1);
+        }
+        for (int worker = 0; worker < frameCount; worker++) {
+            assertThat(deliveries.take().worker()).isEqualTo(worker);
+        }
     }
 
     @Test
@@ -374,15 +443,23 @@ class PeerTransportTest {
     }
 
     private InetSocketAddress startAcceptor(PeerTls tls) throws IOException {
-        return createTransport(createConfig(ACCEPTOR, tls))
+        return startReloadableAcceptor(tls == null ? null : () -> tls);
+    }
+
+    private InetSocketAddress startReloadableAcceptor(Supplier<PeerTls> tls) throws IOException {
+        return createTransport(createReloadableConfig(ACCEPTOR, tls))
                 .startListening(
                         new InetSocketAddress(LOOPBACK, 0),
                         (source, lane, worker, payload) -> deliveries.add(new Delivery(source, lane, worker, payload)));
     }
 
     private PeerTls createTls(CertificateAuthority authority, String name) throws Exception {
-        CertificateAuthority.Credentials issued = authority.issueCredentials(name, "localhost");
-        return new PeerTls(List.of(authority.getCertificate()), issued.parseIdentity());
+        return createTls(List.of(authority.getCertificate()), authority, name);
+    }
+
+    private PeerTls createTls(List<X509Certificate> trusted, CertificateAuthority issuer, String name)
+            throws Exception {
+        return new PeerTls(trusted, issuer.issueCredentials(name, "localhost").parseIdentity());
     }
 
     private SSLContext createJdkContext(CertificateAuthority trusted, CertificateAuthority.Credentials credentials)

@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -28,8 +27,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 
 /** The parsed content of a node's {@link TlsFiles}. */
 record TlsMaterial(List<X509Certificate> authorities, TlsIdentity peer, TlsIdentity api) {
@@ -95,22 +92,8 @@ record TlsMaterial(List<X509Certificate> authorities, TlsIdentity peer, TlsIdent
 
     /** Verifies the chain as a peer does. */
     private Optional<String> findVerificationFailure() {
-        try {
-            KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-            anchors.load(null, null);
-            for (X509Certificate authority : authorities) {
-                anchors.setCertificateEntry(Certificates.computeFingerprint(authority), authority);
-            }
-            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(anchors);
-            ((X509TrustManager) factory.getTrustManagers()[0])
-                    .checkClientTrusted(
-                            peer.chain().toArray(X509Certificate[]::new),
-                            peer.privateKey().getAlgorithm());
-            return Optional.empty();
-        } catch (GeneralSecurityException | IOException exception) {
-            return Optional.of("peers cannot verify tls.certificate: " + exception.getMessage());
-        }
+        return PeerTls.findVerificationFailure(authorities, peer.chain())
+                .map(failure -> "peers cannot verify tls.certificate: " + failure);
     }
 
     /** A reissued authority can be listed twice with one key, and the one that lasts longer counts. */

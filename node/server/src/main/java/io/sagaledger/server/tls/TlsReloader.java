@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Provides the TLS contexts of new connections, and replaces them when the files change. Open connections keep theirs. One
+ * Provides the TLS contexts of new connections, and replaces them when the files change. The peer transport then replaces its connections. One
  * thread at a time polls, and any thread reads.
  */
 public final class TlsReloader {

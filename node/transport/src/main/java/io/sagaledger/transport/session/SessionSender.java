@@ -169,6 +169,14 @@ public final class SessionSender {
         carriers.startReturnToStream(nowNanos);
     }
 
+    /** Like {@link #onStreamOpened}, for a stream that replaces a working one. Without datagrams, the link then does not count as lossy. */
+    public void onStreamRenewed(long nowNanos) {
+        monitor.setStreamOpen(true);
+        if (monitor.passesFullSizeDatagrams(nowNanos)) {
+            carriers.startReturnToStream(nowNanos);
+        }
+    }
+
     /** Returns whether the receiver has acknowledged a packet that was sent after {@code sendNanos}. */
     public boolean hasDeliveredSince(long sendNanos) {
         return flight.getNewestDeliveredNanos() - sendNanos > 0;
