@@ -8,11 +8,15 @@ killed ended normally after 256.
 nginx speaks HTTP/1.0 to the node, where the end of the connection is the end of the body. The node now sets `SO_LINGER` to 0 while such a stream is unfinished, so the kernel
 resets the connection when the process dies, and nginx passes the failure on. `HttpConventionsTest.resetsTheConnectionOfAnUnfinishedStreamWithoutChunks` shows it.
 
-## nginx with TLS to the node: open
+## nginx with TLS to the node: fixed
 
 Another such tester showed that a replay still ends normally if the node uses TLS. The node sent `close_notify` before the reset. It no longer does, as `ConnectionTest.sendsNoCloseNotifyAfterAnUnfinishedStreamWithoutChunks`
-shows, but the tester's case still fails: nginx takes a socket error for a clean shutdown if OpenSSL reports no error of its own. A node that has crashed can send nothing else.
-Left to try: an error line before a graceful stop, or refusing streams to HTTP/1.0 over TLS. This part has no test yet.
+shows, but the tester's case still failed: nginx takes a socket error for a clean shutdown if OpenSSL reports no error of its own. A node that has crashed can send nothing else.
+
+An error line would cover only a graceful stop, and refusing the stream would break nginx's default configuration. But nginx decodes chunks whatever version it sent, and then needs the last one. So over TLS, an HTTP/1.0 request
+with `Connection: close` gets chunks. Only HTTP/1.1 defines that value, and `curl --http1.0` does not send it. `ConnectionTest.sendsChunksOverTlsToAnHttp10RequestWithConnectionClose` shows it.
+
+Cost: this departs from RFC 9112, and a client that sends both and cannot decode chunks must omit the header. An nginx that removes the header must also set `proxy_http_version 1.1`.
 
 ## Caddy 2.6: given up
 

@@ -87,6 +87,24 @@ class ConnectionTest extends GatewayTestBase {
         }
     }
 
+    /** The request is that of a default nginx. */
+    @Test
+    void sendsChunksOverTlsToAnHttp10RequestWithConnectionClose() throws Exception {
+        try (Socket socket = restartGatewayWithTls()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", gateway.getAddress().getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write(("GET /v1/events?follow=false" + HEADERS.replace("1.1", "1.0") + "Connection: close\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("transfer-encoding: chunked")
+                    .endsWith("\r\n0\r\n\r\n");
+        }
+    }
+
     /** Returns a client context that trusts the gateway. */
     private SSLContext restartGatewayWithTls() throws Exception {
         X509Bundle certificate = new CertificateBuilder()

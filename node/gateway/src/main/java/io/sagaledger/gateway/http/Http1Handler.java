@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,15 @@ final class Http1Handler extends ChannelDuplexHandler {
         connection.getRequestHandler().onRequest(current);
     }
 
+    /**
+     * nginx takes a reset of a TLS connection for the end of the body, so only chunks show it a truncation. It decodes them, and its
+     * HTTP/1.0 requests have {@code Connection: close}, which only HTTP/1.1 defines.
+     */
+    private boolean needsChunksDespiteHttp10(HttpRequest request) {
+        return channel.pipeline().get(SslHandler.class) != null
+                && request.headers().containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, true);
+    }
+
     private void updateThrottle() {
         connection.getThrottle().setPaused(!queuedMessages.isEmpty() || contentQueued);
     }
@@ -131,8 +142,9 @@ final class Http1Handler extends ChannelDuplexHandler {
 
         Http1Exchange(Connection connection, HttpRequest request) {
             super(connection, RequestHead.of(request));
-            supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
-            keepAlive = supportsChunks && request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+            boolean isHttp10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+            supportsChunks = !isHttp10 || needsChunksDespiteHttp10(request);
+            keepAlive = !isHttp10 && request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
         }
 
         @Override
