@@ -18,7 +18,7 @@ Only a probable quorum omits a stalled peer, so [F17](F17-hung-disk-blocks-recov
 
 ## Cost
 
-A disk that hangs for good blocks a forced recovery until the operator stops its node, as the runbook says. A recovering node of 0.3.0 still omits the peer.
+A disk that hangs for good blocks a forced recovery until the operator stops its node and repeats the command, as the runbook says. A recovering node of 0.3.0 still omits the peer.
 
 ## Tests
 

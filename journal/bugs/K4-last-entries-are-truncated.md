@@ -25,9 +25,14 @@ The first term now says so: it is rounded up to a multiple of 128, and a forced 
 
 ## Cost and limits
 
-After a forced recovery, a replica is also set aside for entries that nobody was told of. A generation that 0.3.0 started counts as forced in half of the cases.
-A generation that was not forced loses a write only if two machines were rolled back together with their disk witnesses, and the last 200 ms can still go unreported then.
+After a forced recovery, a replica is also set aside for entries that nobody was told of. A generation that 0.3.0 started counts as forced in half of the cases, because that release
+records nowhere whether it was. A restore is not affected: its term is that of the checkpoint, so no entry follows a jump and the lineage stays empty.
+
+## What remains
+
+A generation that was not forced loses a write only if two machines were rolled back together with their disk witnesses. The last 200 ms then go unreported. The returning
+replica has a tail without a commit record, exactly as after a power loss that lost nothing, so only the first two options above could report it.
 
 ## Test
 
-`GenerationTest.fencesReplicaThatCrashedDirectlyAfterALostCommit`.
+`GenerationTest.fencesReplicaThatCrashedDirectlyAfterALostCommit`. For what remains, `fencesReplicaThatCrashedDirectlyAfterACommitThatTwoRollbacksLost` is expected to fail.

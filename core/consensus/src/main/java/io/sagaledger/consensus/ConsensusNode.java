@@ -255,7 +255,7 @@ public final class ConsensusNode implements ConsensusCommands {
         node.links.onMembershipChanged(replicas.values());
     }
 
-    /** Stops the local replica of {@code group}, and keeps its WAL records until {@link #removeGroup}. Returns null if it has no entry. */
+    /** Stops the local replica of {@code group}, and keeps its WAL records until {@link #removeGroup}. Returns null if it has no entry or was fenced. */
     public @Nullable RemovedReplica stopGroup(int group) {
         RaftReplica replica = replicas.remove(group);
         if (replica == null) {
@@ -344,7 +344,7 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
-     * An operator's command: lets the recoveries in progress finish with replies from all connected peers, if there
+     * An operator's command: lets the recoveries in progress finish with replies from all peers that are connected now, if there
      * are at least two. That starts a new generation, which lacks the entries that only the absent sites hold and fences their replicas.
      */
     public void forceRecovery() {

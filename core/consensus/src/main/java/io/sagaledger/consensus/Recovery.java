@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores a voter whose disk may have lost votes or acknowledged entries.
@@ -55,7 +56,7 @@ final class Recovery {
     /** When the replies first formed a probable quorum, or 0. */
     private long probableSinceNanos;
 
-    private boolean forced;
+    private @Nullable ForcedRecovery forced;
 
     /** The site's highest incarnation before this recovery chose its own. */
     private long previousIncarnation;
@@ -108,8 +109,11 @@ final class Recovery {
         return false;
     }
 
+    /** Has no effect on a recovery that has its quorum of replies. */
     void forceRecovery() {
-        forced = true;
+        if (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE) {
+            forced = new ForcedRecovery(state);
+        }
     }
 
     void discardReply(int site) {
@@ -122,6 +126,9 @@ final class Recovery {
 
     /** Sends the requests that are due and returns whether the recovery is complete. */
     boolean advancePhase() {
+        if (forced != null && !forced.checkConnections()) {
+            forced = null;
+        }
         switch (phase) {
             case DISCOVER, ANNOUNCE -> requestReplies();
             case FETCH -> fetchLog();
@@ -205,7 +212,7 @@ final class Recovery {
     }
 
     private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {
-        boolean permitted = forced
+        boolean permitted = (forced != null && forced.permitsReplies(replies.keySet()))
                 || (quorum == RecoveryQuorum.PROBABLE
                         && node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos()));
         // A probable quorum needs no further reply, whereas a forced one can lose what a silent or stalled peer has.

@@ -312,10 +312,59 @@ class GenerationTest {
         assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
 
         members.getFirst().crashProcess();
+        cluster.runFor(1_000);
         cluster.checker.allowsLoss = true;
-
+        members.subList(1, 5).forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
         cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
         cluster.commitEntries(0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 30_000})
+    void keepsTheEntriesOfASurvivorThatRestartsDuringAForcedRecovery(int downtimeMillis) {
+        LogPosition acknowledged = forceRecoveryBesideStalledSurvivor();
+        cluster.runFor(1_000);
+        cluster.checker.allowsLoss = true;
+
+        members.getFirst().crashProcess();
+        cluster.runFor(downtimeMillis);
+        members.getFirst().diskStalledUntilMillis = 0;
+        members.getFirst().startProcess();
+        cluster.runFor(6_000);
+        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        checkProgress();
+
+        assertThat(members.getLast().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
+                .map(EntryId::of)
+                .contains(EntryId.of(acknowledged));
+    }
+
+    /** Either too few sites are connected for the command, or they are cut off directly after it. Two stale sites then return first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNoEntryToAnEarlierForcedRecoveryThatHadNoEffect(boolean isolatesAfterTheCommand) {
+        commitOnFirstThreeSites(5);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        cluster.checker.allowsLoss = true;
+        TestNode wiped = members.get(2);
+        members.subList(0, 2).forEach(TestNode::crashProcess);
+        wiped.restartWithDisk(new TestDisk(), DiskState.LOST);
+        if (isolatesAfterTheCommand) {
+            cluster.healNetwork();
+        }
+        cluster.runUntil(() -> !wiped.consensus.listBlockedRecoveries().isEmpty());
+
+        wiped.consensus.forceRecovery();
+        cluster.isolateNodes(2);
+        cluster.runFor(60_000);
+        cluster.healNetwork();
+        cluster.runFor(10_000);
+        members.subList(0, 2).forEach(TestNode::startProcess);
+        checkProgress();
+
+        assertThat(wiped.consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
+                .map(EntryId::of)
+                .contains(EntryId.of(acknowledged));
     }
 
     /** Returns a committed entry that only site 0, whose syncs hang, still has. Site 1 is stale, and the others have lost their disks. */
@@ -389,5 +438,25 @@ class GenerationTest {
         assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
         members.subList(0, 2).forEach(TestNode::startProcess);
         checkProgress();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K4", withExceptions = MultipleFailuresError.class)
+    void fencesReplicaThatCrashedDirectlyAfterACommitThatTwoRollbacksLost() {
+        List<TestDisk> oldCopies =
+                members.stream().map(node -> node.disk.copyAfterCrash(0)).toList();
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, 1);
+        cluster.checker.allowsLoss = true;
+        members.getFirst().crashProcess();
+        members.subList(1, 3).forEach(node -> node.restartWithDisk(oldCopies.get(node.id), DiskState.UNVERIFIED));
+        cluster.healNetwork();
+        cluster.runFor(1_000);
+        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
+
+        members.getFirst().startProcess();
+        checkProgress();
+
+        assertAll(() -> assertThat(members.getFirst().fencedReplicas).hasSize(1));
     }
 }
