@@ -11,8 +11,10 @@ import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,9 @@ final class ReplicaSet {
 
     /** Shards whose removal is still passing through the threads. They cannot be opened again until it ends. */
     private final Set<Integer> closingShards = new HashSet<>();
+
+    /** Replicas that consensus fenced before their removal reached it. */
+    private final Map<Integer, FencedReplica> fencedReplicasByShard = new HashMap<>();
 
     private final Queue<GroupSpec> unstartedGroups = new ConcurrentLinkedQueue<>();
 
@@ -156,6 +161,11 @@ final class ReplicaSet {
     }
 
     private void removeFiles(int shard, @Nullable RemovedReplica replica) {
+        FencedReplica fenced = fencedReplicasByShard.remove(shard);
+        if (fenced != null) {
+            setFilesAside(fenced);
+            return;
+        }
         try {
             cleaner.removeShard(shard, replica);
             removeGroup(shard);
@@ -173,6 +183,8 @@ final class ReplicaSet {
                 host.removeReplica(shard);
                 environment.postToAgent(() -> setFilesAside(replica));
             });
+        } else {
+            fencedReplicasByShard.put(shard, replica);
         }
     }
 

@@ -66,6 +66,7 @@ public final class NodeProcess {
     private final TaskGroup walThread;
     private final TaskGroup readThreads;
     private final TaskGroup writeThreads;
+    private final TaskGroup placementThread;
     private final List<TaskGroup> threads = new ArrayList<>();
     private final List<ShardWorker> workers = new ArrayList<>();
     private final EventLoop consensusLoop;
@@ -85,7 +86,7 @@ public final class NodeProcess {
         this.tasks = tasks;
         walThread = createThread("wal");
         readThreads = createThread("storage-read");
-        consensusLoop = createLoop("consensus");
+        consensusLoop = createLoop(createThread("consensus"));
         writeThreads = createThread("storage-write");
         storage = openStorage(bootNonce);
         wal = new CheckedWalWriter(storage.getWal(), context.checker(), node);
@@ -94,7 +95,8 @@ public final class NodeProcess {
             wal.onReplayed(position, record);
             consensus.replayWalRecord(position, record);
         });
-        placementLoop = createLoop("placement");
+        placementThread = createThread("placement");
+        placementLoop = createLoop(placementThread);
         placement = createPlacement();
         for (int worker = 0; worker < context.config().workerCount(); worker++) {
             workers.add(createWorker(worker, bootNonce));
@@ -130,6 +132,10 @@ public final class NodeProcess {
     /** Returns the log memory that the workers see. The simulator records no usage in it. */
     public LogMemory getLogMemory() {
         return capacity.getLogMemory();
+    }
+
+    public TaskGroup getPlacementThread() {
+        return placementThread;
     }
 
     public TaskGroup getWalThread() {
@@ -287,7 +293,7 @@ public final class NodeProcess {
                 config.capacities().maxInFlightSagas(),
                 config.capacities().minWriteWindow(),
                 node.getFeatureLevels());
-        EventLoop loop = createLoop("worker-" + worker);
+        EventLoop loop = createLoop(createThread("worker-" + worker));
         return new ShardWorker(
                 new ShardHost(
                         hostConfig,
@@ -327,9 +333,9 @@ public final class NodeProcess {
         return thread;
     }
 
-    private EventLoop createLoop(String name) {
+    private EventLoop createLoop(TaskGroup thread) {
         return new EventLoop(
-                createThread(name),
+                thread,
                 node.getClock()::getMonotonicNanos,
                 context.config().delays().queueNanos());
     }
