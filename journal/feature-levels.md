@@ -37,8 +37,8 @@ costs one replica until it is upgraded, and no answer. A lock against that would
 `GET /v1/status` omits the control shard, so the route asks the replicas of every shard instead. One replica at the level is proof, because
 replicas apply only committed entries.
 
-A forced recovery can lose the finalization while some shards and `feature-level` files keep the level. Every node supports it by then,
-and repeating the command completes it. No test covers this case.
+If a forced recovery loses the finalization while some shard keeps it, the control shard adopts that shard's settings, and all activate the level again
+(`LostFinalizationScenarioTest`). If every shard loses it, `feature-level` files can keep the level. Every node supports it by then, and repeating the command completes it.
 
 ## Operations of a later level
 

@@ -160,7 +160,9 @@ final class Scenario implements AutoCloseable {
         reconnect.run();
         wiped.startProcess();
         runFor(6 * SECOND);
-        assertThat(wiped.findProcess().listBlockedRecoveries()).hasSize(6);
+        assertThat(wiped.findProcess().listBlockedRecoveries())
+                .isNotEmpty()
+                .isEqualTo(wiped.findProcess().getClusterMap().listShards(wiped.getId()));
         wiped.findProcess().forceRecovery();
     }
 }
