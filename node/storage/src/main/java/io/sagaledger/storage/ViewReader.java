@@ -171,6 +171,12 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
+    public long findScanOffset(long timeMillis) {
+        cursor.seekToPage(Pages.getPage(history.findFirstOffsetAt(timeMillis)));
+        return cursor.getNextOffset();
+    }
+
+    @Override
     public boolean isReadBudgetExhausted() {
         return archive.isReadBudgetExhausted();
     }
@@ -182,7 +188,12 @@ final class ViewReader implements HistoryReader {
 
     @Override
     public void visitRecords(long minOffset, HistoryReader.RecordVisitor visitor) {
-        cursor.seekToPage(Pages.getPage(Math.max(minOffset - OpenBlock.MAX_RECORD_COUNT, history.getFirstOffset())));
+        cursor.seekToPage(Pages.getPage(Math.max(minOffset, history.getFirstOffset())));
+        if (cursor.getNextOffset() > minOffset) {
+            // A frame that starts in the previous page can have minOffset. That page may be archived.
+            cursor.seekToPage(
+                    Pages.getPage(Math.max(minOffset - OpenBlock.MAX_RECORD_COUNT, history.getFirstOffset())));
+        }
         boolean continues = true;
         while (continues && cursor.moveToNext()) {
             continues = cursor.getOffset() < minOffset || visitor.visitRecord(cursor.getOffset(), cursor.readRecord());

@@ -147,7 +147,6 @@ class TieredHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F74", withExceptions = MultipleFailuresError.class)
     void needsNoArchiveToVisitRecentRecords() throws IOException {
         archiveEntries();
         shard.store.setOutage(() -> true);
@@ -157,12 +156,11 @@ class TieredHistoryTest {
 
         Object result = shard.readOrGetReason(reader -> {
             List<Long> offsets = new ArrayList<>();
-            reader.visitRecords(reader.findMinOffset(startMillis), (offset, _) -> offsets.add(offset));
+            reader.visitRecords(reader.findScanOffset(startMillis), (offset, _) -> offsets.add(offset));
             return offsets.isEmpty() ? "no record" : "visited";
         });
 
-        assertThat(result).isNotEqualTo("no record");
-        assertAll(() -> assertThat(result).isEqualTo("visited"));
+        assertThat(result).isEqualTo("visited");
     }
 
     @Test

@@ -76,6 +76,11 @@ public interface HistoryReader {
         return 1;
     }
 
+    /** Like {@link #findMinOffset}, but reads its page to skip the rest of an older frame, which may start in the archive. */
+    default long findScanOffset(long timeMillis) {
+        return findMinOffset(timeMillis);
+    }
+
     /** Returns whether this reader has waited for the archive so often that a page should end, before the read's timeout. */
     default boolean isReadBudgetExhausted() {
         return false;

@@ -19,7 +19,8 @@ public final class TimeSearch {
 
     /** Returns an offset, not necessarily of a record, shortly before the first record at or after {@code timeMillis}. */
     static long findOffsetBefore(HistoryReader history, long timeMillis) {
-        long low = history.findMinOffset(timeMillis);
+        long minOffset = history.findMinOffset(timeMillis);
+        long low = minOffset;
         long high = timeMillis <= 0 ? 0 : history.getEndOffset();
         while (high - low > PRECISION_BYTES) {
             long middle = (low + high) >>> 1;
@@ -29,7 +30,7 @@ public final class TimeSearch {
                 high = middle;
             }
         }
-        return low;
+        return low == minOffset ? history.findScanOffset(timeMillis) : low;
     }
 
     /** Returns the offset of the first retained transfer or entry at or after {@code timeMillis}, or the end of the history. */
