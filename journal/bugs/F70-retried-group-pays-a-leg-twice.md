@@ -26,7 +26,7 @@ These options were compared by counterexample.
 
 ## Cost and limits
 
-A cluster of 0.3.0 has the bug until its upgrade is finalized. On a shard that has losses, opening a branch for another coordinator takes 100 lookups. Like the coordinator's, the records expire after 91 days.
+A cluster of 0.3.0 has the bug until its upgrade is finalized. On a shard that has losses, opening a branch for another coordinator takes 100 lookups.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # F74: A reconciliation waits for the archive
 
-Found by a model acting as an independent tester. It is still open: one of two causes is fixed, and both of its scripts still fail.
+Found by a model acting as an independent tester.
 
 ## How it showed
 
@@ -16,14 +16,13 @@ the lookup continued in the archive. The lookup of a lost group did the same.
 The payee's shard states with each credit how old its transfer can be: the credit's own time, or the start of a gap that ended at most 12 hours before it. The value
 travels in a field that was 0, which still means no bound, so both releases understand each other. A group is looked up from the start of the window. Local history is always searched.
 
-## The second cause (open)
+## The second cause
 
-The nodes' logs then showed failed reads of archived pages. A window starts at `findMinOffset`, which is the first page after the archived segments if little history has followed them. `ViewReader.visitRecords`
-goes back by 512 offsets, because a frame from the previous page can have that offset, and that page is archived. `TieredHistoryTest.needsNoArchiveToVisitRecentRecords` is expected to fail. That the scripts fail
-for this reason is inferred.
+A window started at `findMinOffset`, which is the first page after the archived segments if little history has followed them. `ViewReader.visitRecords`
+went back by 512 offsets, because a frame from the previous page can have that offset, and that page was archived.
 
-Going back only if the page does not start with a frame was tried and did not help, probably because a segment ends within a frame. The next attempt is a scan by time that starts at the page's first frame, which is right
-only if a frame that crosses a segment's end has no record newer than that segment's time. Until then, payments between the two shards get 503, and resume when the archive returns.
+Going back only if the page does not start with a frame did not help alone, because a segment ends within a frame. A scan by time now starts at the page's first frame (`findScanOffset`). That is right because
+a segment is dated after the frame that crosses its end has been stored. Exports and statements from a time use the same search. Both scripts pass.
 
 ## Cost and limits
 
@@ -32,4 +31,4 @@ recovery, its transfer has left the nodes, and a second forced recovery follows 
 
 ## Tests
 
-`LossTest.listsALostDebitWithoutTheArchive` and `GroupRecoveryTest.findsTheLegsOfALostGroupWithoutTheArchive`. A simulator scenario was tried first and dropped, because it stalled with the fix too.
+`TieredHistoryTest.needsNoArchiveToVisitRecentRecords`, `LossTest.listsALostDebitWithoutTheArchive` and `GroupRecoveryTest.findsTheLegsOfALostGroupWithoutTheArchive`. A simulator scenario was tried first and dropped, because it stalled with the fix too.

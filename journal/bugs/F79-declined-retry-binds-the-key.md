@@ -19,9 +19,24 @@ retries, so at every level the owner holds back all payments to that shard: for 
 
 Those payments used to wait as `crediting`. A cluster of 0.3.0 has the bug until its upgrade is finalized.
 
-The legs of a group are still open. If the payer of a credited leg cannot pay when its lost group is retried, later retries do not debit it either, and the operator has to use `audit resolve`.
-A leg on another shard is declined only after the coordinator has bound the key, so the fix for transfers does not carry over. `GroupRecoveryTest.debitsACreditedLegOnceItsPayerCanPay` is expected to fail.
+## Groups
+
+A leg on another shard is declined only after the coordinator has bound the key, so the fix for transfers did not carry over. From level 4:
+
+- A leg whose credit has survived is past its commit, so it completes when its branch opens, whatever the other legs do.
+- If its payer cannot pay, the group lists the lost id, which shows as a missing leg. The first leg has the key, so there the whole retry gets 409 without an effect.
+- A gateway that answers a creation with missing legs first submits `RetryLeg` for each. That debits the payer under the listed id if the loss is still open. It also repairs a group that
+  had ended before its leg was lost, whose key was bound all along.
+- The coordinator holds back a group until it has reconciled with the group's shards, as it does for a payment.
+
+Unbinding the key after a declined retry was rejected: the same key would answer `compensated` and then pay legs that the bank may have sent again. A retry whose first leg completes at once has no timer, so
+its other legs stay held while one of its shards is down.
+
+One case is open. A leg is declined as usual if its branch opens after the coordinator has reconciled with both of its shards, and before those two have with each other. The audit lists the loss, and
+`audit resolve` books it. Submitting `RetryLeg` for compensated legs too would add a write per leg to every declined group, and the group's answer would hide the debit.
+`GroupRecoveryTest.debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCredit` is expected to fail.
 
 ## Tests
 
 `LossTest.leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay` and `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`.
+For groups, the tests of `GroupRecoveryTest` that start with `debitsACreditedLeg`, and `paysNoMissingLegWhoseCreditWasLostToo`.

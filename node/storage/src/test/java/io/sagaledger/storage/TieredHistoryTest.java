@@ -1,7 +1,6 @@
 package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class TieredHistoryTest {
     private static final int SEGMENT_BYTES = StorageSizes.SMALL.historySegmentBytes();

@@ -15,7 +15,9 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.group.GroupCall;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,6 +34,7 @@ import org.opentest4j.MultipleFailuresError;
 /** Rolls back shard 0, which coordinates, or shard 1, at each point of a group's life. */
 class GroupRecoveryTest {
     private static final long[] CROSSING_LEGS = {PAYERS[0], PAYEES[1], 10, PAYERS[1], PAYEES[0], 20};
+    private static final long[] REMOTE_LEGS = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[2], 10};
     private static final long[] LOCAL_LEGS = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10};
 
     private final GroupFixture fixture = new GroupFixture();
@@ -93,7 +96,6 @@ class GroupRecoveryTest {
 
     /** The first leg has lost its debit and kept its credit. */
     @Test
-    @ExpectedToFail(value = "F79", withExceptions = MultipleFailuresError.class)
     void debitsACreditedLegOnceItsPayerCanPay() {
         Runnable rollback = cluster.prepareRollback(0);
         fixture.runGroup("key", CROSSING_LEGS);
@@ -108,8 +110,113 @@ class GroupRecoveryTest {
         cluster.deliverAllMessages();
 
         assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 10L, 0L);
-        long balance = cluster.getAccount(PAYERS[0]).balance();
+        assertPaidOnce();
+        assertThat(postGroup(CROSSING_LEGS).status().state()).isEqualTo(TransferState.COMPLETED);
+        assertPaidOnce();
+    }
+
+    /** Shard 1 loses its leg and shard 2 keeps the credit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void debitsACreditedLegOnAnotherShardOnceItsPayerCanPay(boolean coordinatorLosesTheGroup) {
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId legId = fixture.runGroup("key", REMOTE_LEGS).legIds().getLast();
+        if (coordinatorLosesTheGroup) {
+            coordinatorRollback.run();
+        }
+        recoverCluster(payerRollback);
+        cluster.reconcileShards(1, 2);
+
+        cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
+        assertThat(postGroup(REMOTE_LEGS).missingLegIndexes()).containsExactly(1);
+        cluster.submitRequest(new Deposit(PAYERS[1], "deposit", 995));
+
+        for (int retryCount = 0; retryCount < 2; retryCount++) {
+            View.TransferGroup group = postGroup(REMOTE_LEGS);
+            assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
+            assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+            assertThat(group.status().state()).isEqualTo(TransferState.COMPLETED);
+            assertThat(group.legs().getLast().id()).isEqualTo(legId);
+            // The next reconciliation must match the leg with its credit.
+            cluster.reconcileShards(1, 2);
+        }
+        assertThat(((Response.Audit) cluster.queryCut(new GetAudit(true)))
+                        .losses()
+                        .count())
+                .isZero();
+    }
+
+    @Test
+    void debitsACreditedLegWhenAnotherLegOfTheRetryIsDeclined() {
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.runGroup("key", REMOTE_LEGS);
+        coordinatorRollback.run();
+        recoverCluster(payerRollback);
+        cluster.reconcileShards(1, 2);
+        cluster.submitRequest(new Withdraw(PAYERS[0], "withdrawal", 995));
+
+        View.TransferGroup group = postGroup(REMOTE_LEGS);
+
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(5L, 990L, 1_000L);
+        assertThat(group.status().reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        cluster.auditTotals();
+    }
+
+    /** The coordinator cannot tell that shard 1 has yet to find the credit on shard 2. */
+    @Test
+    @ExpectedToFail(value = "F79", withExceptions = MultipleFailuresError.class)
+    void debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCredit() {
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.runGroup("key", REMOTE_LEGS);
+        coordinatorRollback.run();
+        recoverCluster(payerRollback);
+        cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
+        postGroup(REMOTE_LEGS);
+        cluster.reconcileShards(1, 2);
+        cluster.submitRequest(new Deposit(PAYERS[1], "deposit", 995));
+
+        postGroup(REMOTE_LEGS);
+
+        long balance = cluster.getAccount(PAYERS[1]).balance();
         assertAll(() -> assertThat(balance).isEqualTo(990));
+    }
+
+    @Test
+    void paysNoMissingLegWhoseCreditWasLostToo() {
+        Runnable rollback = cluster.prepareRollback(1);
+        fixture.runGroup("key", LOCAL_LEGS);
+        recoverCluster(rollback);
+
+        assertThat(postGroup(LOCAL_LEGS).missingLegIndexes()).containsExactly(1);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 1_000L, 1_000L);
+    }
+
+    @Test
+    void paysOnlyTheLostLegsWhenALostGroupIsRetriedAYearLater() {
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.runGroup("key", CROSSING_LEGS);
+        recoverCluster(rollback);
+        cluster.advanceTime(Duration.ofDays(365).toMillis());
+
+        fixture.runGroup("key", CROSSING_LEGS);
+
+        assertPaidOnce();
+    }
+
+    private View.TransferGroup postGroup(long[] terms) {
+        CreateTransferGroup request = fixture.createRequest("key", terms);
+        var call = new TestRouteCall(cluster, fixture.bank);
+        new GroupCall(call)
+                .createGroup(
+                        request.legs().stream()
+                                .map(leg -> new GroupCall.RequestedLeg(leg.payer(), leg.payee(), leg.amount(), null))
+                                .toList(),
+                        _ -> request,
+                        true);
+        return (View.TransferGroup) call.awaitResult();
     }
 
     @Test

@@ -164,6 +164,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether the surviving legs of a lost group are remembered until its retry. Otherwise they expire after 91 days. */
+    public boolean keepsSurvivingLegs() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether the retry of a missing debit completes at once or has no effect. Otherwise it runs every step again, and can be compensated. */
     public boolean completesMissingDebits() {
         return isAtLeast(LEVEL_4);

@@ -15,6 +15,8 @@ import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +64,14 @@ final class GroupBranches {
                 sides.add(new Branch.Side(leg, paidLeg, false));
                 continue;
             }
-            Saga saga = starter.startLeg(leg, details, request.deadlineMillis(), refusal);
+            Saga saga = starter.createLeg(leg, details, request.deadlineMillis());
+            TransferId creditId = starter.runLeg(saga, refusal);
+            if (creditId != null) {
+                // The group lists the leg as missing, until a later retry debits it under this id.
+                sides.add(new Branch.Side(
+                        leg, LegStatus.ofSurvivor(leg.index(), creditId, TransferState.COMPLETED), false));
+                continue;
+            }
             sides.add(Branch.Side.ofPayer(leg, saga, isOwnAccount(leg.payee())));
             firstLeg = leg.index() == 0 ? saga.toResponse() : firstLeg;
             if (saga.getReason() != null) {
@@ -106,6 +115,10 @@ final class GroupBranches {
         state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
                 request.groupId(), request.legs().getFirst().index(), Reason.CAPACITY_EXCEEDED));
         return Reason.CAPACITY_EXCEEDED;
+    }
+
+    Response.@Nullable Problem checkFirstLeg(CreateTransferGroup request) {
+        return starter.checkFirstLeg(request);
     }
 
     /** Returns why this shard cannot store {@code legs} and start those that it pays, or null. */

@@ -31,6 +31,7 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.AwaitGroupMovements;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
@@ -109,6 +110,7 @@ public final class OperationHandlers {
         addHandler(CreateRefund.SPEC, starter::startRefund);
         addHandler(SweepFees.SPEC, starter::startSweep);
         addHandler(CreateTransferGroup.SPEC, groups::startGroup);
+        addHandler(RetryLeg.SPEC, (_, request) -> starter.retryLeg(request));
         addHandler(GetTransferGroup.SPEC, groupQueries::getGroup);
         addHandler(AwaitGroupMovements.SPEC, groupQueries::awaitMovements);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);

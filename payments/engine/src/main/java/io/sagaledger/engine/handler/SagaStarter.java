@@ -10,6 +10,7 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
@@ -20,6 +21,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -27,6 +29,8 @@ import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -126,37 +130,93 @@ final class SagaStarter {
     }
 
     /**
-     * Runs the saga of {@code leg}, or only records it as compensated with {@code refusal}. The result is valid until the next saga starts.
+     * Creates the saga of {@code leg}. The result is valid until the next saga is created.
      *
      * @param firstDetails those of the group's first leg
      */
-    Saga startLeg(GroupLeg leg, SagaDetails firstDetails, long deadlineMillis, @Nullable Reason refusal) {
+    Saga createLeg(GroupLeg leg, SagaDetails firstDetails, long deadlineMillis) {
         GroupMembership group =
                 Objects.requireNonNull(firstDetails.attributes().group()).withLegIndex(leg.index());
-        Saga saga = state.sagas.createSaga(
+        return createLeg(
                 state.sagas.allocateId(group.getLegKeyHash()),
+                leg,
+                firstDetails.withAttributes(firstDetails.attributes().withGroup(group)),
+                deadlineMillis);
+    }
+
+    private Saga createLeg(TransferId id, GroupLeg leg, SagaDetails details, long deadlineMillis) {
+        Saga saga = state.sagas.createSaga(
+                id,
                 leg.index() == 0 ? SagaDefinitions.FIRST_LEG : SagaDefinitions.LEG,
                 CurrencyCodes.toNumber(leg.currency()),
                 leg.amount());
-        saga.setDetails(firstDetails.withAttributes(firstDetails.attributes().withGroup(group)));
+        saga.setDetails(details);
         saga.setPayer(leg.payer());
         saga.setPayerParticipantId(leg.payerParticipantId());
         setPaymentTerms(saga, leg.currency(), leg.payee(), deadlineMillis);
-        Reason reason = refusal != null ? refusal : findLegRefusal(saga);
-        if (reason != null) {
-            engine.continueSaga(saga, StepResult.ofCheck(reason));
-        } else if (!saga.getState().isTerminal()) {
-            engine.runSaga(saga);
-        }
         return saga;
+    }
+
+    /**
+     * Runs the new {@code leg}, or only records it as compensated with {@code refusal}. A leg whose credit has survived is past its commit, so it
+     * completes regardless of its group. If its payer cannot pay, this has no effect and returns the id of that credit. Otherwise it returns null.
+     */
+    @Nullable
+    TransferId runLeg(Saga leg, @Nullable Reason refusal) {
+        Loss loss = state.losses.isEmpty() || !hasOriginalPayer(leg) ? null : LostDebits.findOpenLoss(leg, state);
+        if (loss != null) {
+            return LostDebits.completeOpenRetry(leg, state, engine) instanceof ApplyResult.Ready(Response.Problem _)
+                    ? loss.transfer().id()
+                    : null;
+        }
+        Reason reason = refusal != null ? refusal : findLegRefusal(leg);
+        if (reason != null) {
+            engine.continueSaga(leg, StepResult.ofCheck(reason));
+        } else if (!leg.getState().isTerminal()) {
+            engine.runSaga(leg);
+        }
+        return null;
+    }
+
+    /** Returns why the first leg of {@code request} cannot repeat its missing debit, or null. A group cannot omit that leg, whose record has the key. */
+    Response.@Nullable Problem checkFirstLeg(CreateTransferGroup request) {
+        if (state.losses.isEmpty() || !state.context.getRules().completesMissingDebits()) {
+            return null;
+        }
+        long keyHash = keys.hashKey(request);
+        if (state.losses.listByKeyHash(keyHash).isEmpty()) {
+            return null;
+        }
+        Saga leg = createLeg(
+                state.sagas.allocateId(keyHash),
+                request.legs().getFirst(),
+                new SagaDetails(keys.getStoredKey(request), null, null),
+                state.context.getTimeMillis());
+        return LostDebits.checkOpenRetry(leg, state, engine);
+    }
+
+    ApplyResult retryLeg(RetryLeg request) {
+        var details = new SagaDetails(
+                keys.getStoredKey(request),
+                request.reference(),
+                null,
+                TransferAttributes.of(request.metadata(), false).withGroup(request.group()));
+        Saga leg = createLeg(request.id(), request.leg(), details, state.context.getTimeMillis());
+        ApplyResult result = hasOriginalPayer(leg) ? answerLossRetry(leg) : null;
+        return result != null ? result : new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND);
+    }
+
+    /** A forced recovery can lose the payer after the gateway has read it. */
+    private boolean hasOriginalPayer(Saga leg) {
+        Account payer = state.ledger.findAccount(leg.getPayer());
+        return payer != null
+                && payer.getParticipantId() == leg.getPayerParticipantId()
+                && payer.getCurrencyNumber() == leg.getCurrencyNumber();
     }
 
     /** Completes {@code leg} instead if it retries a loss that the operator has booked. */
     private @Nullable Reason findLegRefusal(Saga leg) {
-        Account payer = state.ledger.findAccount(leg.getPayer());
-        if (payer == null
-                || payer.getParticipantId() != leg.getPayerParticipantId()
-                || payer.getCurrencyNumber() != leg.getCurrencyNumber()
+        if (!hasOriginalPayer(leg)
                 || (!state.losses.isEmpty()
                         && LostDebits.answerBookedRetry(leg, state, history)
                                 instanceof ApplyResult.Ready(Response.Problem _))) {
@@ -240,14 +300,17 @@ final class SagaStarter {
     private ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
         saga.request = request;
         saga.startedByOperator = caller.principal().isOperator();
-        if (!state.losses.isEmpty()) {
-            ApplyResult booked = LostDebits.answerBookedRetry(saga, state, history);
-            ApplyResult retryResult = booked != null ? booked : LostDebits.completeOpenRetry(saga, state, engine);
-            if (retryResult != null) {
-                return retryResult;
-            }
+        ApplyResult retryResult = state.losses.isEmpty() ? null : answerLossRetry(saga);
+        if (retryResult != null) {
+            return retryResult;
         }
         engine.runSaga(saga);
         return TransferResults.awaitState(caller, saga, request::isAnsweredIn);
+    }
+
+    /** Returns null unless the new {@code saga} retries a transfer whose credit has survived. */
+    private @Nullable ApplyResult answerLossRetry(Saga saga) {
+        ApplyResult booked = LostDebits.answerBookedRetry(saga, state, history);
+        return booked != null ? booked : LostDebits.completeOpenRetry(saga, state, engine);
     }
 }

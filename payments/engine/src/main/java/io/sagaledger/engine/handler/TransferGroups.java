@@ -52,6 +52,9 @@ public final class TransferGroups {
         if (problem == null) {
             problem = branches.checkCapacity(caller.principal(), participantId, request.legs());
         }
+        if (problem == null) {
+            problem = branches.checkFirstLeg(request);
+        }
         ApplyResult refusal = problem == null ? checkQuotas(request) : new ApplyResult.Ready(problem);
         if (refusal != null) {
             return refusal;

@@ -61,8 +61,8 @@ public final class LostDebits {
      * because a stored one would keep the key from ever debiting the payer. Returns null for any other saga.
      */
     public static @Nullable ApplyResult completeOpenRetry(Saga saga, MachineState state, SagaEngine engine) {
-        Loss loss = SurvivingCredits.findLoss(saga, Loss.State.OPEN, state.losses, state.context);
-        if (loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)) {
+        Loss loss = findOpenLoss(saga, state);
+        if (loss == null) {
             return null;
         }
         long creditedAmount = loss.transfer().amount();
@@ -71,15 +71,34 @@ public final class LostDebits {
             saga.setFee(Money.calculateFee(saga.getFeeSchedule(), creditedAmount));
         }
         Reason refusal = engine.startAtStep(saga, Step.Name.CREDIT);
-        if (refusal == null) {
-            return new ApplyResult.Ready(saga.toResponse());
+        return new ApplyResult.Ready(refusal == null ? saga.toResponse() : createRefusal(loss, refusal));
+    }
+
+    /** Returns the refusal of {@link #completeOpenRetry}, or null, without an effect. {@code saga} must not be a hold. */
+    public static Response.@Nullable Problem checkOpenRetry(Saga saga, MachineState state, SagaEngine engine) {
+        Loss loss = findOpenLoss(saga, state);
+        if (loss == null) {
+            return null;
         }
-        return new ApplyResult.Ready(new Response.Problem(
+        Reason refusal = engine.checkFirstStep(saga);
+        return refusal == null ? null : createRefusal(loss, refusal);
+    }
+
+    /** Returns the missing debit that the new {@code saga} completes at once if its payer can pay, or null. */
+    public static @Nullable Loss findOpenLoss(Saga saga, MachineState state) {
+        Loss loss = SurvivingCredits.findLoss(saga, Loss.State.OPEN, state.losses, state.context);
+        return loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)
+                ? null
+                : loss;
+    }
+
+    private static Response.Problem createRefusal(Loss loss, Reason refusal) {
+        return new Response.Problem(
                 ErrorCode.INVALID_STATE,
                 "transfer id=%s with this key has paid its payee and lost its debit, which fails with reason=%s. Retry it once that is resolved. The request had no effect."
                         .formatted(
                                 loss.transfer().id().toApiString(),
-                                refusal.name().toLowerCase(Locale.ROOT))));
+                                refusal.name().toLowerCase(Locale.ROOT)));
     }
 
     /** Answers a new {@code saga} that retries a loss which the operator has booked, without moving money. Returns null for any other. */

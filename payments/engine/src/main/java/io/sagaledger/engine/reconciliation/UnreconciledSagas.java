@@ -1,5 +1,6 @@
 package io.sagaledger.engine.reconciliation;
 
+import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
@@ -8,6 +9,8 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
@@ -29,6 +32,10 @@ record UnreconciledSagas(MachineState state, long generation) {
             case FencedWrite fenced -> needsFindings(fenced.write(), isUnreconciled);
             // It can retry a missing debit, and a lost refund is missing from the total of its original.
             case Request.Payment payment -> isUnreconciled.test(getShard(payment.payee()));
+            case RetryLeg retry -> isUnreconciled.test(getShard(retry.leg().payee()));
+            case CreateTransferGroup group ->
+                OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
+                        .anyMatch(isUnreconciled::test);
             case SubmitVerdict _, AcceptHold _, RejectHold _, VoidHold _ ->
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update

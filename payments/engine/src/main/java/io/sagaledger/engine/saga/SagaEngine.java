@@ -140,6 +140,11 @@ public final class SagaEngine {
         });
     }
 
+    /** Returns the refusal of the first step of the new {@code saga}, or null. That step is a check, and has no effect. */
+    public @Nullable Reason checkFirstStep(Saga saga) {
+        return beginStep(saga) instanceof StepResult.Refused refusal ? refusal.reason() : null;
+    }
+
     /** Executes the leading local steps of the new {@code saga}, and continues at the step {@code name}. Returns the refusal of the first step, which leaves no record. */
     public @Nullable Reason startAtStep(Saga saga, Step.Name name) {
         for (; saga.getCurrentStep().kind() == StepKind.LOCAL; saga.setStepIndex(saga.getStepIndex() + 1)) {

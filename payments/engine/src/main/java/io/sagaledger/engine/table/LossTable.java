@@ -194,7 +194,8 @@ public final class LossTable {
             losses.captureValues()
                     .filter(loss -> loss.state() == Loss.State.REPEATED
                             || loss.state() == Loss.State.RETRIED
-                            || loss.state() == Loss.State.SURVIVING_LEG)
+                            || (loss.state() == Loss.State.SURVIVING_LEG
+                                    && !context.getRules().keepsSurvivingLegs()))
                     .forEach(this::removeLoss);
         }
     }

@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.AwaitGroupMovements;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
@@ -75,6 +76,7 @@ public final class Operations {
             CreateTransferGroup.SPEC,
             GetTransferGroup.SPEC,
             AwaitGroupMovements.SPEC,
+            RetryLeg.SPEC,
             Deposit.SPEC,
             Withdraw.SPEC,
             CreateAccount.SPEC,

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.audit;
 
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.OperatorAction;
 import io.sagaledger.model.ParticipantStatus;
@@ -15,6 +16,7 @@ import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -74,6 +76,10 @@ public final class OperatorActions {
                         .withNumber("payee", write.payee())
                         .withNumber("amount", write.amount());
             case CreateTransferGroup write -> describeGroup(write);
+            case RetryLeg write ->
+                describeAccount("create_transfer_group", write)
+                        .withText("key", write.key())
+                        .withText("legs", describeLeg(write.leg()));
             case CreateRefund write ->
                 describeKeyed("create_refund", write)
                         .withText("refund_of", write.original().toApiString())
@@ -127,9 +133,11 @@ public final class OperatorActions {
         return describeKeyed("create_transfer_group", write)
                 .withText(
                         "legs",
-                        write.legs().stream()
-                                .map(leg -> leg.payer() + ":" + leg.payee() + ":" + leg.amount())
-                                .collect(Collectors.joining(" ")));
+                        write.legs().stream().map(OperatorActions::describeLeg).collect(Collectors.joining(" ")));
+    }
+
+    private static String describeLeg(GroupLeg leg) {
+        return leg.payer() + ":" + leg.payee() + ":" + leg.amount();
     }
 
     private static OperatorAction describeTransfer(String name, Request.ForTransfer write) {

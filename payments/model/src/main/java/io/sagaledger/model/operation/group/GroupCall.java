@@ -2,6 +2,7 @@ package io.sagaledger.model.operation.group;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -14,10 +15,13 @@ import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.TransferReadCall;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,10 +33,17 @@ import org.jspecify.annotations.Nullable;
  * builds the answer from the group's status and a read of each leg.
  */
 public final class GroupCall {
+    /** A leg stays missing if it has no missing debit, its payer cannot pay, or the cluster's feature level is below 4. */
+    private static final Set<ErrorCode> LEG_REFUSALS =
+            EnumSet.of(ErrorCode.TRANSFER_NOT_FOUND, ErrorCode.INVALID_STATE, ErrorCode.CONFLICT);
+
     private final RouteCall call;
 
     /** Whether the group is known to exist, after which no error may say that the request had no effect. */
     private boolean started;
+
+    /** The request of a group that has started, until its missing legs have been retried. */
+    private @Nullable CreateTransferGroup retriableRequest;
 
     /** {@code currency} is what the sender states to be the currency of {@code payer}. */
     public record RequestedLeg(
@@ -83,6 +94,7 @@ public final class GroupCall {
         call.submitRequest(call.getPrincipal(), request, response -> {
             if (response instanceof Response.Transfer firstLeg) {
                 started = true;
+                retriableRequest = request;
                 readGroup(new GetTransferGroup(
                         Objects.requireNonNull(firstLeg.attributes().group()).groupId(),
                         waitForOutcome,
@@ -124,7 +136,9 @@ public final class GroupCall {
             }
             Consumer<Map<TransferId, Long>> sender = refundedAmounts -> call.sendView(new View.TransferGroup(
                     reportDifferingLegs(status, legs), legs, missingLegIndexes, refundedAmounts));
-            if (!started
+            if (retriableRequest != null && status.state().isTerminal() && !missingLegIndexes.isEmpty()) {
+                retryLegs(retriableRequest, status, missingLegIndexes.iterator());
+            } else if (!started
                     && status.state().isTerminal()
                     && legs.stream().anyMatch(leg -> leg.state() == TransferState.COMPLETED)) {
                 readRefundedAmounts(legs, confirmed, sender);
@@ -133,6 +147,30 @@ public final class GroupCall {
             } else {
                 // The group was decided between the reads, so only some legs show the outcome.
                 readGroup(new GetTransferGroup(status.id(), true, confirmed));
+            }
+        });
+    }
+
+    /** Debits the missing legs that have kept their credits, and reads the legs again, because a concurrent retry can debit them too. */
+    private void retryLegs(CreateTransferGroup request, Response.GroupStatus status, Iterator<Integer> legIndexes) {
+        if (!legIndexes.hasNext()) {
+            retriableRequest = null;
+            readLegs(status, true);
+            return;
+        }
+        int index = legIndexes.next();
+        var retry = new RetryLeg(
+                status.legIds().get(index),
+                request.legs().get(index),
+                new GroupMembership(status.id(), index, request.hashLegs()),
+                request.key(),
+                request.reference(),
+                request.metadata());
+        call.submitRequest(call.getPrincipal(), retry, response -> {
+            if (response instanceof Response.Problem problem && !LEG_REFUSALS.contains(problem.code())) {
+                sendProblem(problem);
+            } else {
+                retryLegs(request, status, legIndexes);
             }
         });
     }
