@@ -5,8 +5,6 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.ledger.Money.MAX_AMOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Metadata;
@@ -27,8 +25,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Passes the largest amount around three shards, so that sums exceed the total issued. */
 class OverflowTest {
@@ -134,24 +130,23 @@ class OverflowTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F4", withExceptions = MultipleFailuresError.class)
     void appliesAReleaseThatWouldOverflowTheBalance() {
         duplicateMoney();
         cluster.submitRequest(new CreateTransfer(PAYEE, "hold", THIRD_ACCOUNT, 100, TIMEOUT_MILLIS, null, true, true));
         cluster.runSaga(createTransfer(PAYER, PAYEE, 100));
         cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT, 100);
 
-        Throwable error = catchThrowable(() -> {
-            cluster.advanceTime(TIMEOUT_MILLIS);
-            cluster.expireSagas();
-        });
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+        cluster.getOwner(1).restartFromSnapshot();
 
-        assertNoOverflow(error);
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT + 100, 0);
+        cluster.runSaga(createTransfer(PAYEE, THIRD_ACCOUNT, 101));
+        cluster.assertBalances(PAYEE, MAX_CYCLE_COUNT * MAX_AMOUNT - 1, 0);
     }
 
     /** The releases of levels 1 and 2 accepted the last transfer, so their logs can have it. */
     @Test
-    @ExpectedToFail(value = "F4", withExceptions = MultipleFailuresError.class)
     void appliesAnOldEntryThatOverflowsHeld() {
         createAccounts(TestCluster.createAtLevel(FeatureLevel.LEVEL_2));
         for (int cycle = 0; cycle < MAX_CYCLE_COUNT; cycle++) {
@@ -159,17 +154,15 @@ class OverflowTest {
         }
         cluster.assertBalances(PAYER, MAX_AMOUNT, MAX_CYCLE_COUNT * MAX_AMOUNT);
 
-        Throwable error = catchThrowable(() -> startTransfer(PAYER, PAYEE, MAX_AMOUNT));
+        passAroundWithoutSettling(PAYER, PAYER);
+        cluster.activateLevel(FeatureLevel.LATEST);
+        cluster.getOwner(0).restartFromSnapshot();
 
-        assertNoOverflow(error);
-    }
-
-    /** Any other error fails outside {@code assertAll}. */
-    private static void assertNoOverflow(Throwable error) {
-        if (error != null) {
-            assertThat(error).hasStackTraceContaining("negative or too large");
-        }
-        assertAll(() -> assertThat(error).isNull());
+        cluster.assertBalances(PAYER, MAX_AMOUNT, (MAX_CYCLE_COUNT + 1) * MAX_AMOUNT);
+        assertThat(startTransfer(PAYER, PAYEE, 1).reason()).isEqualTo(Reason.CAPACITY_EXCEEDED);
+        deliverDelayedReplies();
+        cluster.assertBalances(PAYER, MAX_AMOUNT, 0);
+        assertThat(cluster.auditTotals()).isEqualTo(MAX_AMOUNT);
     }
 
     /** Repeats lost credits until the balance of {@code PAYEE} is 7 below the largest that its row can store. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Account {
     static final int COLUMN_COUNT = 7;
 
-    // Each has an amount, and above it one byte of the update count. The profile has the count's other bytes.
+    // Each has 56 bits of an amount, and above them one byte of the update count. The profile has the other bits of
+    // both.
     private static final int BALANCE = 1;
     private static final int HELD = 2;
     /** The day of {@code DAILY_USAGE} above {@code SEQUENCE_BITS} bits of entry sequence. */
@@ -81,19 +82,37 @@ public final class Account {
 
     /** Returns the available balance, which excludes the held amount. */
     public long getBalance() {
-        return getBalance(row);
+        return getBalance(row, readProfile());
     }
 
-    static long getBalance(Row row) {
-        return row.get(BALANCE) & AMOUNT_MASK;
+    static long getBalance(Row row, AccountProfile profile) {
+        return ((long) profile.balanceHighBits() << AMOUNT_BITS) | (row.get(BALANCE) & AMOUNT_MASK);
     }
 
-    static long getHeld(Row row) {
-        return row.get(HELD) & AMOUNT_MASK;
+    static long getHeld(Row row, AccountProfile profile) {
+        return ((long) profile.heldHighBits() << AMOUNT_BITS) | (row.get(HELD) & AMOUNT_MASK);
     }
 
     public long getHeld() {
-        return getHeld(row);
+        return getHeld(row, readProfile());
+    }
+
+    /** A movement through another view of the row can have replaced {@code profile}. */
+    private AccountProfile readProfile() {
+        return profiles.get(getProfileIndex(row));
+    }
+
+    /** Returns whether {@code row}, from a snapshot without update counts, has an amount above {@code AMOUNT_BITS} bits. */
+    static boolean hasWideAmount(Row row) {
+        return (row.get(BALANCE) | row.get(HELD)) >>> AMOUNT_BITS != 0;
+    }
+
+    /** Moves the high bits of a {@link #hasWideAmount wide amount} to the profile. */
+    void convertWideAmounts() {
+        setProfile(profile.withAmountHighBits(
+                (int) (row.get(BALANCE) >>> AMOUNT_BITS), (int) (row.get(HELD) >>> AMOUNT_BITS)));
+        row.set(BALANCE, row.get(BALANCE) & AMOUNT_MASK);
+        row.set(HELD, row.get(HELD) & AMOUNT_MASK);
     }
 
     /** Returns the sequence of the last entry, or 0. */
@@ -145,7 +164,9 @@ public final class Account {
                 operator.limits(),
                 participant.limits(),
                 locked ? participant.status() : AccountStatus.OPEN,
-                profile.updateCountHighBits()));
+                profile.updateCountHighBits(),
+                readProfile().balanceHighBits(),
+                readProfile().heldHighBits()));
     }
 
     /** Returns 1 plus the number of updates. A movement of money is no update. */
@@ -158,9 +179,9 @@ public final class Account {
 
     public void incrementVersion() {
         long updateCount = getVersion();
-        row.set(BALANCE, (updateCount << AMOUNT_BITS) | getBalance());
-        row.set(HELD, ((updateCount >>> Byte.SIZE) << AMOUNT_BITS) | getHeld());
-        setProfile(profile.withUpdateCountHighBits(updateCount >>> Short.SIZE));
+        row.set(BALANCE, (updateCount << AMOUNT_BITS) | (getBalance() & AMOUNT_MASK));
+        row.set(HELD, ((updateCount >>> Byte.SIZE) << AMOUNT_BITS) | (getHeld() & AMOUNT_MASK));
+        setProfile(readProfile().withUpdateCountHighBits(updateCount >>> Short.SIZE));
     }
 
     private void setProfile(AccountProfile newProfile) {
@@ -277,12 +298,20 @@ public final class Account {
     }
 
     private void addAmount(int column, long delta) {
-        if (((row.get(column) & AMOUNT_MASK) + delta) >>> AMOUNT_BITS != 0) {
+        if (((row.get(column) & AMOUNT_MASK) + delta) >>> AMOUNT_BITS == 0) {
+            row.add(column, delta);
+            return;
+        }
+        // A release cannot be refused, and the logs of levels 1 and 2 have amounts of 63 bits.
+        long balance = getBalance() + (column == BALANCE ? delta : 0);
+        long held = getHeld() + (column == HELD ? delta : 0);
+        if (balance < 0 || held < 0) {
             throw new IllegalStateException(
                     "delta=%d makes column=%d negative or too large in account id=%d with balance=%d and held=%d"
                             .formatted(delta, column, getId(), getBalance(), getHeld()));
         }
-        row.add(column, delta);
+        row.set(column, (row.get(column) & ~AMOUNT_MASK) | ((row.get(column) + delta) & AMOUNT_MASK));
+        setProfile(readProfile().withAmountHighBits((int) (balance >>> AMOUNT_BITS), (int) (held >>> AMOUNT_BITS)));
     }
 
     private long getDailyUsage(long timeMillis) {

@@ -13,6 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param lockedParticipantStatus the participant's status while the row holds the operator's, and otherwise {@code OPEN}
  * @param updateCountHighBits the bits of the update count that the row has no room for
+ * @param balanceHighBits likewise for the balance
+ * @param heldHighBits likewise for the held amount
  */
 record AccountProfile(
         CurrencyTotals currency,
@@ -20,9 +22,32 @@ record AccountProfile(
         Limits operatorLimits,
         Limits participantLimits,
         AccountStatus lockedParticipantStatus,
-        long updateCountHighBits) {
+        long updateCountHighBits,
+        int balanceHighBits,
+        int heldHighBits) {
+    /** Precedes the high bits of the amounts, if there are any. It is no status code, so a release without them refuses the snapshot. */
+    private static final int WIDE_AMOUNTS_MARKER = 0x7F;
+
     /** Clients choose the limits, so a known hash function would let them choose collisions. */
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
+
+    AccountProfile(
+            CurrencyTotals currency,
+            int participantId,
+            Limits operatorLimits,
+            Limits participantLimits,
+            AccountStatus lockedParticipantStatus,
+            long updateCountHighBits) {
+        this(
+                currency,
+                participantId,
+                operatorLimits,
+                participantLimits,
+                lockedParticipantStatus,
+                updateCountHighBits,
+                0,
+                0);
+    }
 
     @Override
     public int hashCode() {
@@ -33,12 +58,32 @@ record AccountProfile(
         hash = BitMixer.mix64(hash ^ participantLimits.perTransfer());
         hash = BitMixer.mix64(hash ^ participantLimits.daily());
         hash = BitMixer.mix64(hash ^ lockedParticipantStatus.getCode());
+        hash = BitMixer.mix64(hash ^ ((balanceHighBits << Byte.SIZE) | heldHighBits));
         return Long.hashCode(BitMixer.mix64(hash ^ updateCountHighBits));
     }
 
     AccountProfile withUpdateCountHighBits(long bits) {
         return new AccountProfile(
-                currency, participantId, operatorLimits, participantLimits, lockedParticipantStatus, bits);
+                currency,
+                participantId,
+                operatorLimits,
+                participantLimits,
+                lockedParticipantStatus,
+                bits,
+                balanceHighBits,
+                heldHighBits);
+    }
+
+    AccountProfile withAmountHighBits(int balanceBits, int heldBits) {
+        return new AccountProfile(
+                currency,
+                participantId,
+                operatorLimits,
+                participantLimits,
+                lockedParticipantStatus,
+                updateCountHighBits,
+                balanceBits,
+                heldBits);
     }
 
     void writeTo(ByteWriter writer) {
@@ -46,6 +91,11 @@ record AccountProfile(
         writer.writeVarLong(participantId);
         participantLimits.writeTo(writer);
         operatorLimits.writeTo(writer);
+        if (balanceHighBits != 0 || heldHighBits != 0) {
+            writer.writeByte(WIDE_AMOUNTS_MARKER);
+            writer.writeByte(balanceHighBits);
+            writer.writeByte(heldHighBits);
+        }
         writer.writeCode(lockedParticipantStatus);
         writer.writeVarLong(updateCountHighBits);
     }
@@ -55,20 +105,21 @@ record AccountProfile(
         int participantId = reader.readVarInt();
         Limits limits = Limits.readFrom(reader);
         Limits operatorLimits = format == Ledger.ProfileFormat.LIMITS ? limits : Limits.readFrom(reader);
-        return format == Ledger.ProfileFormat.SEPARATE_CONTROLS
-                ? new AccountProfile(
-                        currency,
-                        participantId,
-                        operatorLimits,
-                        limits,
-                        reader.readCode(AccountStatus.CODES),
-                        reader.readVarLong())
-                : new AccountProfile(
-                        currency,
-                        participantId,
-                        operatorLimits,
-                        limits.withoutLimitsOf(operatorLimits),
-                        AccountStatus.OPEN,
-                        0);
+        if (format != Ledger.ProfileFormat.SEPARATE_CONTROLS) {
+            return new AccountProfile(
+                    currency,
+                    participantId,
+                    operatorLimits,
+                    limits.withoutLimitsOf(operatorLimits),
+                    AccountStatus.OPEN,
+                    0);
+        }
+        int code = reader.readByte();
+        boolean wide = code == WIDE_AMOUNTS_MARKER;
+        int balanceBits = wide ? reader.readByte() : 0;
+        int heldBits = wide ? reader.readByte() : 0;
+        AccountStatus status = AccountStatus.CODES.get(wide ? reader.readByte() : code);
+        return new AccountProfile(
+                currency, participantId, operatorLimits, limits, status, reader.readVarLong(), balanceBits, heldBits);
     }
 }

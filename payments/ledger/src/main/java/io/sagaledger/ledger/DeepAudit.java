@@ -18,10 +18,10 @@ public final class DeepAudit {
         this.currencies = currencies.stream().map(Sums::new).toList();
         currencies.forEach(totals -> sumsByCurrencyNumber.put(totals.number, this.currencies.get(totals.index)));
         accountScan = accounts.startScan(row -> {
-            Sums sums = this.currencies.get(
-                    profiles.get(Account.getProfileIndex(row)).currency().index);
-            sums.balances += Account.getBalance(row);
-            sums.heldInAccounts += Account.getHeld(row);
+            AccountProfile profile = profiles.get(Account.getProfileIndex(row));
+            Sums sums = this.currencies.get(profile.currency().index);
+            sums.balances += Account.getBalance(row, profile);
+            sums.heldInAccounts += Account.getHeld(row, profile);
         });
     }
 

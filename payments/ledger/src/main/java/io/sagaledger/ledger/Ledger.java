@@ -237,6 +237,17 @@ public final class Ledger {
         indexBlocks();
         if (profileFormat == ProfileFormat.SEPARATE_CONTROLS) {
             positions.addRows(chunks.readLargeItem().readVarLongs());
+        } else {
+            convertWideAmounts();
+        }
+    }
+
+    private void convertWideAmounts() {
+        for (int index = 0; index < accounts.size(); index++) {
+            Row row = accounts.peekRow(index);
+            if (Account.hasWideAmount(row)) {
+                getAccount(row.get(RowMap.KEY_COLUMN)).convertWideAmounts();
+            }
         }
     }
 
