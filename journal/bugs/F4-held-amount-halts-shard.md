@@ -10,7 +10,7 @@ transfer. The row has 56 bits for it, and `Account.addAmount` throws beyond them
 
 **Fix.** The last check of `CheckPayerStep` declines with `capacity_exceeded` exactly the transfers that would throw. A halted cluster
 cannot finalize an upgrade, so the rule applies at level 3 too. That is safe, because no replica has another result for such an entry.
-Levels 1 and 2 stored 63 bits and accepted these transfers, so a replay of those still halts instead of diverging. The cost is one comparison.
+Levels 1 and 2 stored 63 bits and accepted these transfers, so a replay of those accepts them too. The cost is one comparison.
 
 Catching the exception would not do: the balance has already been reduced, and the entry has other commands.
 
@@ -20,7 +20,7 @@ Catching the exception would not do: the balance has already been reduced, and t
 |---|---|
 | A balance above 2^56 | A forced recovery that loses nine such cycles repeats nine credits. A repeated or new credit that does not fit is now refused. |
 | The same, from a deposit, a leg or a sweep | Forced recoveries that first put seven times the cap into one account. From level 3, the deposit is declined with `capacity_exceeded`, the leg ends with `lost_in_recovery`, and the sweep completes with the amount 0 and leaves the fees accrued. |
-| The same, from a release | The same input. It still throws. |
+| The same, from a release | The same input. The balance grows beyond 56 bits. |
 | `CurrencyTotals.held` passes 2^63 | 1,025 unsettled transfers of the cap. It does not throw: snapshots keep all 64 bits, and the audit subtracts the credited amounts modulo 2^64. |
 | `compensateSaga` after the pivot | None. Its callers test the step first, and no step after a pivot refuses. |
 | `applyReply`, `checkSagaCanEndWithout`, `CreditRepeater.applyResult` | Only a message that a channel duplicates or delivers after its reset |
@@ -28,10 +28,9 @@ Catching the exception would not do: the balance has already been reduced, and t
 
 The last three rows come from reading the code. The replay generator's random commands and forced recoveries also ran at level 4 with 200 seeds, and reached no throw.
 
-**Still open.** Both cases have a test in `OverflowTest` that is expected to fail.
+**Amounts that cannot be refused.** A release cannot be refused, and neither can an entry of level 1 or 2 that its release applied. Reserving room for `held` at each credit would decline valid credits,
+because `held` also counts money that has been paid. The account's profile now stores the bits above 56, so amounts have the 63 bits of levels 1 and 2 again, and those releases halted beyond that too.
+A snapshot of theirs with such an amount used to be read as an update count, and is now converted. A profile's bytes change only while it has such bits, which no replica of 0.3.0 survives. Reading an amount costs one more array access.
 
-- `appliesAnOldEntryThatOverflowsHeld`: an entry of level 1 or 2 that takes `held` past 2^56 halts. A refusal would differ from what its release applied, so a fix needs wider amounts in the rows and checkpoints.
-- `appliesAReleaseThatWouldOverflowTheBalance`: a release cannot be refused. Reserving room for `held` at each credit would decline valid credits and legs, because `held` also counts money that has been paid.
-
-**Tests.** `OverflowTest`, and `ReplayTest.continuesLogAtWhichReleaseHalted` on a log that 0.3.0 wrote up to its halt.
+**Tests.** `OverflowTest`, `LedgerTest.restoresAWideAmountOfLevel2`, and `ReplayTest.continuesLogAtWhichReleaseHalted` on a log that 0.3.0 wrote up to its halt.
 A real cluster of 0.3.0 that had halted this way started with the fix at level 3, settled every transfer and passed the deep audit.

@@ -3,6 +3,11 @@ package io.sagaledger.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.ChunkWriter;
+import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Limits;
@@ -11,6 +16,7 @@ import io.sagaledger.model.Settings;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -94,5 +100,40 @@ class LedgerTest {
 
     private static void setLimits(Account account, Limits limits) {
         account.setControls(AccountControls.NONE, AccountControls.NONE.withChanges(null, limits));
+    }
+
+    @Test
+    void restoresAWideAmountOfLevel2() {
+        long held = 9 * Money.MAX_AMOUNT;
+        var rows = new RowMap(Account.COLUMN_COUNT);
+        rows.findOrInsert(1).set(2, held);
+        ArrayDeque<ByteReader> chunks = new ArrayDeque<>();
+        var writer = new ChunkWriter(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
+        ByteWriter currencies = writer.beginItem();
+        currencies.writeVarLong(1);
+        currencies.writeString("EUR");
+        new CurrencyTotals(0, "EUR").writeAmounts(currencies);
+        writer.beginItem().writeVarLong(1);
+        // The profile has a currency index, a participant, two limits and a reference count.
+        ByteWriter profile = writer.beginItem();
+        profile.writeVarLong(0);
+        profile.writeVarLong(0);
+        Limits.NONE.writeTo(profile);
+        Limits.NONE.writeTo(profile);
+        profile.writeVarLong(1);
+        new CreationTerms().takeSnapshot().writeTo(writer);
+        rows.takeSnapshot().writeTo(writer);
+        writer.flushChunk();
+
+        ledger.restore(new ChunkReader(chunks::remove), Ledger.ProfileFormat.LIMITS_AND_CEILING);
+        Account account = ledger.getAccount(1);
+        account.incrementVersion();
+        setLimits(account, new Limits(5, 0));
+
+        assertThat(account.getHeld()).isEqualTo(held);
+        ledger.getAccount(1).releaseHold(held);
+        assertThat(account.toResponse(Settings.EMPTY, 0))
+                .extracting(Response.Account::balance, Response.Account::held, Response.Account::version)
+                .containsExactly(held, 0L, 2L);
     }
 }
