@@ -45,7 +45,8 @@ Versions now never run ahead of the clock, so the time of a recovery bounds all 
 | 16, wrapping around (chosen) | 4.2 years per cycle | 10 minutes |
 | 512 | 48 days per cycle, which a stale cache might survive | 20 s |
 
-A cluster that has never started a generation is not limited. The rule relies on the clock: it does not hold if log time was ahead in the lost entries.
+A cluster that has never started a generation is not limited. The rule relies on the clock: it does not hold if log time was ahead in the lost entries,
+so participant ids [also depend on the name](bugs/K10-lost-identifiers-with-wrong-clocks.md).
 
 ## Restore and the clock
 

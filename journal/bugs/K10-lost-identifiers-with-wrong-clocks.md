@@ -1,10 +1,10 @@
 # K10: Identifiers repeat if log time was ahead in the lost entries
 
-Admitted in [lost-identifiers.md](../lost-identifiers.md). It is open.
+Admitted in [lost-identifiers.md](../lost-identifiers.md). It is fixed for participants, and open for operators' tokens.
 
 ## How it showed
 
-`LostIdentifierTest.issuesNoIdentifierOfALostGenerationWhoseClocksWereAhead` is expected to fail. Two generations that start at the same log time give their first
+Two generations that start at the same log time gave their first
 participants and tokens the same ids.
 
 ## Cause
@@ -13,10 +13,19 @@ A generation starts its ids at 16 for each second of log time, and each change a
 must start within n/16 s of that false time, where n is the number of settings changes, or make 16 changes for each second of the lead. A lost token then acts for the new bank only
 at a gateway that still has the lost settings, which is a process that has run since the loss.
 
-## Why it is open
+## Fix
 
-The surviving state is the same whatever the lost entries issued, so no rule can avoid their ids with certainty. Random ids would collide as often as this coincidence,
-because the released client has 31 bits for them. Carrying the token's hash to the shard would end the effect without unique ids, but changes every forwarded request. That was not attempted.
+A shard accepts a token only with the id of its participant. From feature level 4, a participant that is added after a generation has a hash of its name added to its id. The token ids
+still follow the clock, so right clocks exclude every lost token as before. With the coincidence above, a lost token acts for another bank with a probability of 2^-31.
+
+The API shows no participant id, but whatever is ordered by them no longer follows the order of creation. A cluster that was created at level 4 records that level in its settings at the first jump, because every shard computes the id from those alone.
+The test is `LostIdentifierTest.issuesNoParticipantIdOfALostGenerationWhoseClocksWereAhead`.
+
+## What is open
+
+An operator's token has only its own id (`issuesNoOperatorTokenIdOfALostGenerationWhoseClocksWereAhead` is expected to fail). The surviving state is the same whatever the lost entries issued, so no rule can avoid
+their ids with certainty. A hash would make it unlikely, but the lists show token ids without times, so an operator who revokes the lower of two ids would revoke the newer token half of the time.
+Carrying the token's hash to the shard would change every forwarded request, which nodes of 0.3.0 cannot read.
 
 ## Way out
 

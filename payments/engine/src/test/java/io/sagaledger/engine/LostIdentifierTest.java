@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +24,7 @@ import org.opentest4j.MultipleFailuresError;
 /** Two clusters continue the same empty log. The first stands for the entries that the second has lost. */
 class LostIdentifierTest {
     private static final long GENERATION = 1_800_000_000_000L;
+    private static final long ID_CYCLE_MILLIS = ((1L << 31) - (1 << 24)) * 1_000 / 16;
 
     @ParameterizedTest
     @CsvSource({"3,false", "3,true", "2,false", "2,true", "1,false"})
@@ -35,7 +39,7 @@ class LostIdentifierTest {
 
         assertProblem(
                 recovered.submitRequest(lostToken, createRequest("lost", PAYEE, 900, false)), ErrorCode.UNAUTHORIZED);
-        assertThat(newToken.participantId()).isGreaterThan(lostToken.participantId());
+        assertThat(newToken.participantId()).isNotEqualTo(lostToken.participantId());
         assertThat(newToken.tokenId()).isGreaterThan(lostToken.tokenId());
         assertThat(newSequence).isGreaterThan(lostSequence);
     }
@@ -54,33 +58,65 @@ class LostIdentifierTest {
 
         TestCluster recovered = recoverCluster(FeatureLevel.LATEST, lost.getTimeMillis() + 20_000);
 
-        assertThat(recovered.createParticipant("bank", null).participantId())
-                .isGreaterThan(lostTokens.getLast().tokenId());
+        Principal newToken = recovered.createParticipant("bank", null);
+        // The version before that of the token added its participant.
+        assertThat(newToken.tokenId() - 1).isGreaterThan(lostTokens.getLast().tokenId());
+        assertThat(lostTokens).extracting(Principal::participantId).doesNotContain(newToken.participantId());
         assertThat(recovered.getOwner(0).machine.getSettings().version())
                 .isGreaterThan(lost.getOwner(0).machine.getSettings().version());
     }
 
     /** The lost generation's clocks were an hour ahead, and the surviving one starts when the corrected clocks show the same time. */
     @Test
-    @ExpectedToFail(value = "K10", withExceptions = MultipleFailuresError.class)
-    void issuesNoIdentifierOfALostGenerationWhoseClocksWereAhead() {
+    void issuesNoParticipantIdOfALostGenerationWhoseClocksWereAhead() {
         Principal lostToken = recoverCluster(FeatureLevel.LATEST, GENERATION).createParticipant("lost", null);
+        TestCluster recovered = recoverCluster(FeatureLevel.LATEST, GENERATION + 10);
 
-        Principal newToken =
-                recoverCluster(FeatureLevel.LATEST, GENERATION + 10).createParticipant("new", null);
+        Principal newToken = recovered.createParticipant("new", null);
+        recovered.createAccount(PAYER, "new", 1_000);
 
-        assertAll(() -> assertThat(newToken.participantId()).isNotEqualTo(lostToken.participantId()));
+        assertThat(newToken.participantId()).isNotEqualTo(lostToken.participantId());
+        assertProblem(
+                recovered.submitRequest(lostToken, createRequest("lost", PAYEE, 900, false)), ErrorCode.UNAUTHORIZED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K10", withExceptions = MultipleFailuresError.class)
+    void issuesNoOperatorTokenIdOfALostGenerationWhoseClocksWereAhead() {
+        Principal lostToken = createOperator(recoverCluster(FeatureLevel.LATEST, GENERATION), "lost");
+        Principal newToken = createOperator(recoverCluster(FeatureLevel.LATEST, GENERATION + 10), "new");
+
+        assertAll(() -> assertThat(newToken).isNotEqualTo(lostToken));
+    }
+
+    private static Principal createOperator(TestCluster cluster, String name) {
+        cluster.changeSettings(new CreateOperatorToken(name, OperatorRole.ADMIN, name));
+        return Objects.requireNonNull(
+                cluster.getOwner(0).machine.getSettings().operatorTokens().findPrincipal(name));
     }
 
     @Test
     void skipsIssuedIdentifiersWhenTheyWrapAround() {
-        TestCluster cluster = recoverCluster(FeatureLevel.LATEST, GENERATION);
+        TestCluster cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
+        startGeneration(cluster, GENERATION);
         Principal first = cluster.createParticipant("first", null);
 
-        startGeneration(cluster, GENERATION + ((1L << 31) - (1 << 24)) * 1_000 / 16);
+        startGeneration(cluster, GENERATION + ID_CYCLE_MILLIS);
 
         assertThat(cluster.createParticipant("second", null))
                 .isEqualTo(new Principal(first.tokenId() + 1, first.tokenId() + 2));
+    }
+
+    @Test
+    void skipsIssuedTokenIdsWhenTheyWrapAroundAtTheLatestLevel() {
+        TestCluster cluster = recoverCluster(FeatureLevel.LATEST, GENERATION);
+        Principal first = cluster.createParticipant("first", null);
+
+        startGeneration(cluster, GENERATION + ID_CYCLE_MILLIS);
+        Principal second = cluster.createParticipant("second", null);
+
+        assertThat(second.tokenId()).isEqualTo(first.tokenId() + 1);
+        assertThat(second.participantId()).isNotEqualTo(first.participantId());
     }
 
     @Test

@@ -1,7 +1,9 @@
 package io.sagaledger.model;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Collections;
@@ -192,9 +194,21 @@ public record Settings(
                 || Collections.binarySearch(registeredCurrencies, currency) >= 0;
     }
 
-    /** Returns the id of a participant that this version adds. Ids are consecutive only while no participant can have been lost. */
-    public int selectParticipantId() {
-        return version < FIRST_RECOVERED_VERSION ? participants.size() + 1 : toId(version);
+    /**
+     * Returns the id of the participant {@code name} that this version adds. Ids are consecutive only while no participant can have been lost.
+     * A lost generation whose clocks were ahead can have used this version, so from level 4 the id also depends on {@code name}.
+     */
+    public int selectParticipantId(String name) {
+        if (version < FIRST_RECOVERED_VERSION) {
+            return participants.size() + 1;
+        }
+        long number = featureLevel < FeatureLevel.LEVEL_4
+                ? version
+                : version + Integer.toUnsignedLong(Hashing.komihash5_0().hashCharsToInt(name));
+        while (participantsById.containsKey(toId(number))) {
+            number++;
+        }
+        return toId(number);
     }
 
     /** Returns the id of a token that {@code version} adds. After a recovery, versions follow the clock and ids wrap around. */

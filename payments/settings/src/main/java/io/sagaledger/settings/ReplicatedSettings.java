@@ -18,6 +18,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.List;
@@ -160,6 +161,11 @@ public final class ReplicatedSettings {
     /** Applies the planned jump, if any. Every copy and cache of the settings is then older, and is replaced. */
     public void applyVersionJump() {
         if (pendingVersion > 0) {
+            // A cluster that was created at level 4 has finalized none, and new ids depend on the level in the
+            // settings.
+            if (outputs.getFeatureLevel() >= FeatureLevel.LEVEL_4) {
+                settings = settings.withFeatureLevel(Math.max(settings.featureLevel(), FeatureLevel.LEVEL_4));
+            }
             jumpToVersion(Math.max(settings.version() + 1, pendingVersion));
             pendingVersion = 0;
         }

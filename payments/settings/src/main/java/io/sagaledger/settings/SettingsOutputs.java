@@ -18,6 +18,9 @@ public interface SettingsOutputs {
     /** Reports, on the control shard, that every shard enforces {@code version}. Called in the order of the versions. */
     void onVersionEnforced(long version);
 
+    /** Returns the shard's active feature level. */
+    int getFeatureLevel();
+
     /** Adds a change of replicated state to the shard's state hash. */
     void hashChange(long position, ByteWriter bytes);
 }

@@ -40,6 +40,11 @@ public record SettingsChannel(MachineContext context, BooleanSupplier canConfirm
     }
 
     @Override
+    public int getFeatureLevel() {
+        return context.getFeatureLevel();
+    }
+
+    @Override
     public void hashChange(long position, ByteWriter bytes) {
         context.getStateHash().add(position, bytes);
     }

@@ -165,7 +165,7 @@ public record PutParticipant(
     public Settings applyTo(Settings settings) {
         Settings.Participant current = settings.participants()
                 .getOrDefault(
-                        name, new Settings.Participant(settings.selectParticipantId(), name, null, signingSecret));
+                        name, new Settings.Participant(settings.selectParticipantId(name), name, null, signingSecret));
         Quotas newQuotas = Objects.requireNonNullElse(quotas.applyTo(current.quotas()), Quotas.NONE);
         return settings.withParticipant(new Settings.Participant(
                 current.id(),
