@@ -40,7 +40,7 @@ Until the findings are applied, nobody knows whether a credit is lost, and the t
 ## Lost credits
 
 A new account can have the id of a lost one, and an account row has no creation time. Adding one would cost 8 B for every account. A shard instead
-records up to 65,536 accounts that it creates after a generation starts, and repeats nothing beyond that.
+records up to 65,536 accounts that it creates after a generation starts, and repeats nothing beyond that. From level 4 it compares row indexes, which has no limit.
 
 A repeated credit has its transfer's id and a later time. The next reconciliation recognizes it by that, even if the payer's shard has forgotten
 sending it. Working through second recoveries showed another fault: if the surviving credit was lost later, a retry debited the payer and credited

@@ -1,7 +1,7 @@
 # K5: What a forced recovery loses without a repair
 
 Admitted in [transfer-groups.md](../transfer-groups.md), [channel-reconciliation.md](../channel-reconciliation.md), [loss-repair.md](../loss-repair.md) and
-[event-cursors.md](../event-cursors.md). Each of the six parts was reproduced. One is fixed, and five are open, with expected failures in `UnrepairedLossTest`.
+[event-cursors.md](../event-cursors.md). Each of the six parts was reproduced. Two are fixed, the issuance cap is fixed but for a short interval, and three have expected failures in `UnrepairedLossTest`.
 
 ## An old cursor skips events (fixed)
 
@@ -25,14 +25,20 @@ every write on a second shard would only move the limit, because a forced recove
 The surviving leg of a group shows that others existed, but not their terms, and reversing it would debit a payee that was told `credited`.
 A group whose coordinator lost only the commit no longer expires during the reconciliation; see [F23](F23-credited-transfer-is-compensated.md).
 
-## The issuance cap is inexact (open, not attempted)
+## The issuance cap is inexact (fixed, but for a short interval)
 
-The control shard loses a grant and makes it again, so more than 2^53 - 1 of a currency can be issued (`keepsTheIssuanceCapAfterTheControlShardLostAGrant`). Nothing is
-granted until a shard has issued 2^52 divided by the shard count, which is 7.5 x 10^13 minor units with 60 shards. A fix needs running totals of the allowance in each channel, as
-fees have. That changes the snapshots and the findings, and the totals of an existing cluster are unknown while a grant is in transit.
+The control shard lost a grant and made it again, so more than 2^53 - 1 of a currency could be issued. A shard that lost a grant lowered the cap for good. Nothing is
+granted until a shard has issued 2^52 divided by the shard count, which is 7.5 x 10^13 minor units with 60 shards.
 
-## A lost credit is listed instead of repeated (open, not attempted)
+No running totals are needed, because the pool is the cap less what the shards have issued or reserved. From feature level 4 the control shard recounts a pool after a channel reset, and before its first grant in a
+generation. Each shard discards its allowance and reports that sum. A shard that has borrowed asks for the recount too, because the control shard may have lost the whole pool.
+In a currency with a pool, deposits then wait until every shard has answered. `IssuanceRecoveryTest` covers it.
 
-A shard remembers 65,536 accounts that are newer than its recent generations. Beyond that it cannot tell the payee from a new account with its id, and refuses the
-repetition (`repeatsALostCreditAfterManyNewAccounts`). No money is wrong: the audit lists the credit, and `audit resolve` books it. A fix needs a creation time in every
-account row, or a record without a limit, and either changes the snapshots.
+A shard that has lost its answer to a recall can use that allowance until the recount reaches it (`usesNoReturnedAllowanceBeforeTheRecount` is expected to fail). Its state is that of a shard
+that was never recalled, so closing the interval would make the deposits of every currency wait for the control shard after each recovery. That was not built.
+
+## A lost credit is listed instead of repeated (fixed)
+
+A shard remembered 65,536 accounts that were newer than its recent generations. Beyond that it could not tell the payee from a new account with its id, and refused the repetition. Rows are only
+appended, in the same order on every replica, so from level 4 a shard stores the number of its accounts with each gap, and compares the payee's row index with it.
+The test is `LossTest.repeatsALostCreditAfterManyNewAccounts`.

@@ -84,7 +84,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public void beginEntry(long timeMillis, int ownerSite, long epoch) {
         if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
-            state.losses.addGap(context.getTimeMillis(), timeMillis);
+            state.losses.addGap(context.getTimeMillis(), timeMillis, state.ledger.getAccountCount());
             state.skipLostIdentifiers(epoch, timeMillis);
         }
         state.sagas.renewWorkingCopy();
@@ -187,6 +187,12 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);
             case Message.AllowanceReturn returned ->
                 state.getIssuancePool(returned.currency()).applyReturn(returned);
+            case Message.RecountRequest(String currency) ->
+                state.getIssuancePool(currency).startRecount();
+            case Message.Recount recount ->
+                state.allowance.applyRecount(recount, state.ledger.getIssuedAmount(recount.currency()));
+            case Message.RecountReply reply ->
+                state.getIssuancePool(reply.currency()).applyRecountReply(reply);
         }
         groups.applyLocalMessages();
     }

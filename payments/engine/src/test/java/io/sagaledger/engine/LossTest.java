@@ -15,6 +15,7 @@ import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -23,6 +24,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -527,5 +529,28 @@ class LossTest {
         cluster.assertBalances(PAYEE, 1_030, 0);
         assertThat(readLosses().count()).isZero();
         assertThat(cluster.auditTotals()).isEqualTo(2_000);
+    }
+
+    @Test
+    void repeatsALostCreditAfterManyNewAccounts() {
+        var largeCluster = new TestCluster(1_000);
+        largeCluster.createAccount(PAYER, null, 1_000);
+        largeCluster.createAccount(PAYEE, null, 0);
+        Runnable rollback = largeCluster.prepareRollback(1);
+        largeCluster.runSaga(createRequest("key", PAYEE, 30, false));
+        rollback.run();
+        largeCluster.applyEntry(1, replica -> {
+            long account = PAYEE;
+            for (int count = 0; count <= 65_536; count++) {
+                account = TestCluster.findAccountId(1, account + 1);
+                replica.machine.applyWrite(
+                        Principal.OPERATOR, new CreateAccount(account, "EUR", null, 0, Limits.NONE), false);
+            }
+        });
+
+        largeCluster.reconcileShards();
+        largeCluster.deliverAllMessages();
+
+        largeCluster.assertBalances(PAYEE, 30, 0);
     }
 }

@@ -87,6 +87,11 @@ public final class Ledger {
         return row == null ? null : new Account(row, profiles);
     }
 
+    /** Returns the number of rows before that of the account {@code id}, or -1. A new account gets the last row. */
+    public int findAccountIndex(long id) {
+        return accounts.findRowIndex(id);
+    }
+
     /** See {@link RowMap#prefetchRows}. */
     public long prefetchAccounts(LongArrayList ids) {
         return accounts.prefetchRows(ids);
@@ -172,6 +177,12 @@ public final class Ledger {
 
     public String getCurrencyCode(int index) {
         return currencies.get(index).code;
+    }
+
+    /** Returns this shard's part of the total issued, which can be negative. */
+    public long getIssuedAmount(String currency) {
+        CurrencyTotals totals = currenciesByCode.get(currency);
+        return totals == null ? 0 : totals.issued;
     }
 
     public long getAccruedFees(String currency) {

@@ -169,6 +169,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether the number of accounts at each generation tells the older accounts from the newer. Otherwise up to 65,536 newer ones are listed. */
+    public boolean countsAccountsAtGenerations() {
+        return isAtLeast(LEVEL_4);
+    }
+
+    /** Returns whether an issuance pool is computed again from the shards' totals after a recovery. */
+    public boolean recountsIssuance() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether the retry of a missing debit completes at once or has no effect. Otherwise it runs every step again, and can be compensated. */
     public boolean completesMissingDebits() {
         return isAtLeast(LEVEL_4);

@@ -13,6 +13,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * How much of each currency an account shard may issue without asking the control shard's {@link IssuancePool}.
@@ -36,6 +38,9 @@ public final class IssuanceAllowance {
     private final Map<String, Long> allowances = new HashMap<>();
     private final List<IssuanceClaim> pendingClaims = new ArrayList<>();
     private final Map<IssuanceClaim, Decision> decisions = new LinkedHashMap<>();
+
+    /** The currencies whose pools have granted something to this shard. */
+    private final Set<String> borrowedCurrencies = new TreeSet<>();
 
     public IssuanceAllowance(MachineContext context) {
         this.context = context;
@@ -81,6 +86,9 @@ public final class IssuanceAllowance {
     public void applyGrant(IssuanceClaim claim, long amount) {
         long reservedAmount = Math.min(amount, claim.amount());
         pendingClaims.remove(claim);
+        if (context.getRules().recountsIssuance()) {
+            borrowedCurrencies.add(claim.currency());
+        }
         decisions.put(claim, new Decision(claim, reservedAmount, context.getTimeMillis() + DECISION_LIFETIME_MILLIS));
         addAllowance(claim.currency(), amount - reservedAmount);
     }
@@ -90,15 +98,43 @@ public final class IssuanceAllowance {
         pendingClaims.clear();
     }
 
+    /** Follows a reset of the channels with the control shard. */
+    public void requestRecounts() {
+        borrowedCurrencies.forEach(currency -> sendToPool(new Message.RecountRequest(currency)));
+    }
+
     public void applyRecall(String currency) {
+        long amount = removeAllowance(currency);
+        sendToPool(new Message.AllowanceReturn(currency, amount, getReservedAmount(currency)));
+    }
+
+    public void applyRecount(Message.Recount recount, long issuedAmount) {
+        removeAllowance(recount.currency());
+        sendToPool(new Message.RecountReply(
+                recount.currency(), recount.round(), issuedAmount + getReservedAmount(recount.currency())));
+    }
+
+    private long removeAllowance(String currency) {
         expireDecisions();
         long amount = getAllowance(currency);
-        long reservedAmount = decisions.values().stream()
+        addAllowance(currency, -amount);
+        return amount;
+    }
+
+    private long getReservedAmount(String currency) {
+        return decisions.values().stream()
                 .filter(decision -> decision.claim().currency().equals(currency))
                 .mapToLong(Decision::reservedAmount)
                 .sum();
-        addAllowance(currency, -amount);
-        sendToPool(new Message.AllowanceReturn(currency, amount, reservedAmount));
+    }
+
+    /** Writes what level 4 adds to {@link #writeTo}. */
+    public void writeBorrowedCurrencies(ByteWriter writer) {
+        writer.writeList(borrowedCurrencies, (currency, target) -> target.writeString(currency));
+    }
+
+    public void restoreBorrowedCurrencies(ByteReader reader) {
+        borrowedCurrencies.addAll(reader.readList(ByteReader::readString));
     }
 
     public void writeTo(ByteWriter writer) {

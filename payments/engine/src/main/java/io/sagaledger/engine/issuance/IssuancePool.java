@@ -10,13 +10,20 @@ import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The control shard's undistributed {@link IssuanceAllowance} in one currency. A claim that exceeds it starts a recall from
  * all shards, and is denied only if it also exceeds the result of a recall that began after it arrived.
+ *
+ * <p>A recovery can lose a grant or a return at one end. The pool then grants nothing until a recount has computed it from what the shards have used.
  */
 public final class IssuancePool {
     private final MachineContext context;
+    private final String currency;
+
+    /** Returns the start of the control shard's newest generation, or 0. */
+    private final LongSupplier generationMillis;
     /** Bounded, because each shard limits its pending claims. */
     private final List<Waiter> waiters = new ArrayList<>();
 
@@ -28,20 +35,44 @@ public final class IssuancePool {
     /** What shards have kept for granted claims during the current recall. It returns if a claim is abandoned. */
     private long reservedAmount;
 
-    public IssuancePool(MachineContext context) {
+    private long recountRound;
+    private long recountStartMillis;
+
+    /** The number of shards that have yet to answer the current recount, or 0 if there is none. */
+    private int missingRecountReplyCount;
+
+    /** The sum of the replies to the current recount. */
+    private long usedAmount;
+
+    public IssuancePool(MachineContext context, String currency, LongSupplier generationMillis) {
         this.context = context;
+        this.currency = currency;
+        this.generationMillis = generationMillis;
         Sharding sharding = context.getSharding();
         availableAmount = Money.MAX_AMOUNT - sharding.shardCount() * IssuanceAllowance.getInitialAllowance(sharding);
     }
 
-    public static IssuancePool readFrom(MachineContext context, ByteReader reader) {
-        IssuancePool pool = new IssuancePool(context);
-        pool.waiters.addAll(reader.readList(Waiter::readFrom));
-        pool.availableAmount = reader.readVarLong();
-        pool.missingReturnCount = reader.readVarInt();
-        pool.coveredWaiterCount = reader.readVarInt();
-        pool.reservedAmount = reader.readVarLong();
-        return pool;
+    public void restore(ByteReader reader) {
+        waiters.addAll(reader.readList(Waiter::readFrom));
+        availableAmount = reader.readVarLong();
+        missingReturnCount = reader.readVarInt();
+        coveredWaiterCount = reader.readVarInt();
+        reservedAmount = reader.readVarLong();
+    }
+
+    public void restoreRecount(ByteReader reader) {
+        recountRound = reader.readVarLong();
+        recountStartMillis = reader.readVarLong();
+        missingRecountReplyCount = reader.readVarInt();
+        usedAmount = reader.readSignedVarLong();
+    }
+
+    /** Writes what level 4 adds to {@link #writeTo}. */
+    public void writeRecount(ByteWriter writer) {
+        writer.writeVarLong(recountRound);
+        writer.writeVarLong(recountStartMillis);
+        writer.writeVarLong(missingRecountReplyCount);
+        writer.writeSignedVarLong(usedAmount);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -54,7 +85,7 @@ public final class IssuancePool {
 
     public void applyRequest(int sourceShard, IssuanceClaim claim, boolean withSurplus) {
         waiters.add(new Waiter(sourceShard, claim, withSurplus));
-        if (missingReturnCount == 0) {
+        if (missingReturnCount == 0 && missingRecountReplyCount == 0) {
             serveWaiters();
         }
     }
@@ -63,7 +94,9 @@ public final class IssuancePool {
         availableAmount += returned.amount();
         reservedAmount += returned.reservedAmount();
         if (missingReturnCount > 0 && --missingReturnCount == 0) {
-            denyUnsatisfiableClaims();
+            if (!needsRecount()) {
+                denyUnsatisfiableClaims();
+            }
             serveWaiters();
         }
     }
@@ -72,7 +105,38 @@ public final class IssuancePool {
     public void forgetShard(int shard) {
         waiters.removeIf(waiter -> waiter.shard() == shard);
         missingReturnCount = 0;
-        serveWaiters();
+        if (context.getRules().recountsIssuance()) {
+            startRecount();
+        } else {
+            serveWaiters();
+        }
+    }
+
+    /** Replaces any recall or recount. Each shard's earlier returns precede its reply, and nothing is granted before the last reply. */
+    public void startRecount() {
+        // The sender of a request can activate level 4 before this shard.
+        if (context.getRules().recountsIssuance()) {
+            missingReturnCount = 0;
+            missingRecountReplyCount = context.getSharding().shardCount();
+            usedAmount = 0;
+            recountStartMillis = context.getTimeMillis();
+            context.broadcastMessage(new Message.Recount(currency, ++recountRound));
+        }
+    }
+
+    public void applyRecountReply(Message.RecountReply reply) {
+        if (reply.round() != recountRound || missingRecountReplyCount == 0) {
+            return;
+        }
+        usedAmount += reply.usedAmount();
+        if (--missingRecountReplyCount == 0) {
+            availableAmount = Math.max(0, Money.MAX_AMOUNT - usedAmount);
+            serveWaiters();
+        }
+    }
+
+    private boolean needsRecount() {
+        return context.getRules().recountsIssuance() && recountStartMillis < generationMillis.getAsLong();
     }
 
     private void denyUnsatisfiableClaims() {
@@ -86,6 +150,10 @@ public final class IssuancePool {
     }
 
     private void serveWaiters() {
+        if (needsRecount()) {
+            startRecount();
+            return;
+        }
         for (Waiter waiter : removeSatisfiableWaiters()) {
             // The surplus lets the shard's following writes proceed without a round trip.
             long surplus = waiter.withSurplus()
@@ -100,8 +168,7 @@ public final class IssuancePool {
             missingReturnCount = context.getSharding().shardCount();
             coveredWaiterCount = waiters.size();
             reservedAmount = 0;
-            context.broadcastMessage(
-                    new Message.AllowanceRecall(waiters.getFirst().claim().currency()));
+            context.broadcastMessage(new Message.AllowanceRecall(currency));
         }
     }
 

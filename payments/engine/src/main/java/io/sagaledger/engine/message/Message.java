@@ -59,4 +59,13 @@ public sealed interface Message extends MachineMessage {
 
     /** Answers an {@link AllowanceRecall}; the shard keeps {@code reservedAmount} for granted claims. */
     record AllowanceReturn(String currency, long amount, long reservedAmount) implements Message {}
+
+    /** Asks the control shard, which may have lost its whole pool, for a {@link Recount}. */
+    record RecountRequest(String currency) implements Message {}
+
+    /** Tells an account shard to discard its unreserved allowance, and to report what it has used. */
+    record Recount(String currency, long round) implements Message {}
+
+    /** Answers a {@link Recount}. {@code usedAmount} is what the shard has issued or reserved, and can be negative. */
+    record RecountReply(String currency, long round, long usedAmount) implements Message {}
 }

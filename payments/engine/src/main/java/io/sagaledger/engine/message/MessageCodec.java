@@ -39,6 +39,9 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int QUOTA_ACTIVITY = 26;
     private static final int REPEAT_CREDIT = 30;
     private static final int REPEAT_RESULT = 31;
+    private static final int RECOUNT_REQUEST = 32;
+    private static final int RECOUNT = 33;
+    private static final int RECOUNT_REPLY = 34;
 
     private MessageCodec() {}
 
@@ -109,6 +112,21 @@ public final class MessageCodec implements RecordFormat<Message> {
                 claim.writeTo(writer);
                 writer.writeVarLong(amount);
             }
+            case Message.RecountRequest(String currency) -> {
+                writer.writeByte(RECOUNT_REQUEST);
+                writer.writeString(currency);
+            }
+            case Message.Recount(String currency, long round) -> {
+                writer.writeByte(RECOUNT);
+                writer.writeString(currency);
+                writer.writeVarLong(round);
+            }
+            case Message.RecountReply(String currency, long round, long usedAmount) -> {
+                writer.writeByte(RECOUNT_REPLY);
+                writer.writeString(currency);
+                writer.writeVarLong(round);
+                writer.writeSignedVarLong(usedAmount);
+            }
             case Message.AllowanceRecall(String currency) -> {
                 writer.writeByte(ALLOWANCE_RECALL);
                 writer.writeString(currency);
@@ -166,6 +184,10 @@ public final class MessageCodec implements RecordFormat<Message> {
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());
             case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(Settings.readFrom(reader));
+            case RECOUNT_REQUEST -> new Message.RecountRequest(reader.readString());
+            case RECOUNT -> new Message.Recount(reader.readString(), reader.readVarLong());
+            case RECOUNT_REPLY ->
+                new Message.RecountReply(reader.readString(), reader.readVarLong(), reader.readSignedVarLong());
             case ALLOWANCE_RECALL -> new Message.AllowanceRecall(reader.readString());
             case ALLOWANCE_RETURN ->
                 new Message.AllowanceReturn(reader.readString(), reader.readVarLong(), reader.readVarLong());

@@ -30,7 +30,8 @@ public record CreditRepeater(MachineState state, HistoryAppender history) {
                 && payee.getParticipantId() == credit.payeeParticipantId()
                 && payee.checkCredit(CurrencyCodes.toNumber(credit.currency())) == null
                 && payee.hasBalanceCapacity(credit.amount())
-                && state.losses.isOriginalAccount(credit.payee(), credit.timeMillis())) {
+                && state.losses.isOriginalAccount(
+                        credit.payee(), state.ledger.findAccountIndex(credit.payee()), credit.timeMillis())) {
             payee.creditFunds(credit.amount());
             history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.amount(), credit.id());
             creditMillis = state.context.getTimeMillis();

@@ -247,6 +247,7 @@ public final class PaymentReconciler implements ChannelReconciler {
             state.getIssuancePools().forEach(pool -> pool.forgetShard(peerShard));
         } else if (isControlShard(peerShard)) {
             state.allowance.forgetPendingClaims();
+            state.allowance.requestRecounts();
         } else {
             creditRepeater.sendRequests(peerShard);
             completeCreditedSagas(peerShard);

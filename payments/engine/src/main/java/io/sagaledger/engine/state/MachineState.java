@@ -146,7 +146,8 @@ public final class MachineState {
     }
 
     public IssuancePool getIssuancePool(String currency) {
-        return poolsByCurrency.computeIfAbsent(currency, _ -> new IssuancePool(context));
+        return poolsByCurrency.computeIfAbsent(
+                currency, _ -> new IssuancePool(context, currency, losses::getLastGapEndMillis));
     }
 
     /** Returns the retention that applies. It can differ between replicas, so no replicated state may depend on it. */
@@ -247,6 +248,10 @@ public final class MachineState {
         if (context.getRules().endsGroupsOnSuspension()) {
             writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
         }
+        if (context.getRules().recountsIssuance()) {
+            allowance.writeBorrowedCurrencies(writer);
+            getIssuancePools().forEach(pool -> pool.writeRecount(writer));
+        }
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -265,7 +270,9 @@ public final class MachineState {
         SnapshotFormat format = selectFormat(header.readVarInt());
         context.restore(header);
         allowance.restore(header);
-        poolsByCurrency.putAll(header.readMap(source -> IssuancePool.readFrom(context, source)));
+        for (int remainingCount = header.readCount(); remainingCount > 0; remainingCount--) {
+            getIssuancePool(header.readString()).restore(header);
+        }
         format.readHeaderTail(header, this);
         settings.restore(chunks, format::readSettings);
         ledger.restore(chunks, format.getProfileFormat());
@@ -296,6 +303,10 @@ public final class MachineState {
             state.recentUpdates.restore(reader);
             if (state.context.getRules().endsGroupsOnSuspension()) {
                 state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
+            }
+            if (state.context.getRules().recountsIssuance()) {
+                state.allowance.restoreBorrowedCurrencies(reader);
+                state.getIssuancePools().forEach(pool -> pool.restoreRecount(reader));
             }
         }
 

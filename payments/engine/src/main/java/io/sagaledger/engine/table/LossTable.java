@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -43,6 +44,9 @@ public final class LossTable {
 
     private final NewAccounts newAccounts = new NewAccounts();
 
+    /** By the start of each gap since level 4, the number of accounts that precede it. */
+    private final NavigableMap<Long, Integer> accountCountsByGapStart = new TreeMap<>();
+
     private long listedCount;
 
     private int sentRepeatCount;
@@ -55,14 +59,22 @@ public final class LossTable {
         this.context = context;
     }
 
-    public void addGap(long startMillis, long endMillis) {
+    public void addGap(long startMillis, long endMillis, int accountCount) {
         if (gaps.size() == MAX_GAP_COUNT) {
             gaps.removeFirst();
         }
         gaps.add(new Losses.Gap(context.getShard(), startMillis, endMillis));
-        if (context.getRules().repairsLosses()) {
+        if (context.getRules().countsAccountsAtGenerations()) {
+            accountCountsByGapStart.putIfAbsent(startMillis, accountCount);
+            accountCountsByGapStart.headMap(gaps.getFirst().startMillis()).clear();
+        } else if (context.getRules().repairsLosses()) {
             newAccounts.startGeneration(startMillis, endMillis);
         }
+    }
+
+    /** Returns the start of the newest generation, or 0. */
+    public long getLastGapEndMillis() {
+        return gaps.isEmpty() ? 0 : gaps.getLast().endMillis();
     }
 
     /** Returns {@code timeMillis}, or the start of an earlier gap that ends after {@code minGapEndMillis}. */
@@ -78,11 +90,16 @@ public final class LossTable {
     }
 
     /** Returns whether {@code account} is known to be the one that had its id when a lost entry credited it at {@code creditMillis}. */
-    public boolean isOriginalAccount(long account, long creditMillis) {
+    public boolean isOriginalAccount(long account, int accountIndex, long creditMillis) {
         return gaps.reversed().stream()
                 .filter(gap -> gap.startMillis() <= creditMillis)
                 .limit(1)
-                .anyMatch(gap -> newAccounts.existedBefore(account, gap.startMillis()));
+                .anyMatch(gap -> {
+                    Integer accountCount = accountCountsByGapStart.get(gap.startMillis());
+                    return accountCount != null
+                            ? accountIndex < accountCount
+                            : newAccounts.existedBefore(account, gap.startMillis());
+                });
     }
 
     /** This is the only check that a payment makes on a shard that has lost nothing. */
@@ -254,6 +271,12 @@ public final class LossTable {
                                         loss -> loss.transfer().debitMissing()))
                                 .toList(),
                 Loss::writeLevel2);
+        if (context.getRules().countsAccountsAtGenerations()) {
+            writer.writeList(accountCountsByGapStart.entrySet(), (entry, target) -> {
+                target.writeVarLong(entry.getKey());
+                target.writeVarLong(entry.getValue());
+            });
+        }
     }
 
     public void restore(ByteReader reader) {
@@ -263,6 +286,11 @@ public final class LossTable {
         missingAmounts.putAll(totals.missingAmounts());
         gaps.addAll(totals.gaps());
         reader.readList(Loss::readLevel2).forEach(this::restoreLoss);
+        if (context.getRules().countsAccountsAtGenerations()) {
+            for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+                accountCountsByGapStart.put(reader.readVarLong(), reader.readVarInt());
+            }
+        }
     }
 
     /** Captures what {@link #writeTo} omits, which is nothing before level 3. */

@@ -6,7 +6,7 @@ import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.table.RowMap;
 
-/** The accounts that were created in a shard's latest generations. One of them can have the id of an account that a recovery lost. */
+/** The accounts that were created in a shard's latest generations of level 3. One of them can have the id of an account that a recovery lost. */
 final class NewAccounts {
     /** Far more than a shard creates before its channels resume. Beyond it, no account is known to be older. */
     private static final int MAX_ACCOUNT_COUNT = 65_536;

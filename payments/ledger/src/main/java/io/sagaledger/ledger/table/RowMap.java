@@ -49,6 +49,12 @@ public final class RowMap {
         return slot == SlotTable.NO_SLOT ? null : getRow(slot);
     }
 
+    /** Returns the index of the row of {@code key}, or -1. */
+    public int findRowIndex(long key) {
+        int slot = findSlot(key);
+        return slot == SlotTable.NO_SLOT ? -1 : slot - 1;
+    }
+
     /** Returns the row of {@code key}. The other columns of a new row are 0. */
     public Row findOrInsert(long key) {
         if (key == 0) {

@@ -1,0 +1,101 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.SHARDING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.sagaledger.ledger.Money;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Rolls back the control shard, shard 1 or both, after shard 0 has borrowed most of the cap. */
+class IssuanceRecoveryTest {
+    private static final int CONTROL_SHARD = SHARDING.getControlShard();
+    private static final long BORROWED_AMOUNT = Money.MAX_AMOUNT - 100;
+
+    private final TestCluster cluster = new TestCluster();
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true", "true,true"})
+    void issuesExactlyTheRestOfTheCap(boolean losesGrant, boolean losesReturn) {
+        Runnable controlRollback = cluster.prepareRollback(CONTROL_SHARD);
+        Runnable shardRollback = cluster.prepareRollback(1);
+        issueAmount(PAYER, BORROWED_AMOUNT);
+        if (losesGrant) {
+            controlRollback.run();
+        }
+        if (losesReturn) {
+            shardRollback.run();
+        }
+        IntStream.range(0, CONTROL_SHARD).forEach(shard -> cluster.reconcileShards(shard, CONTROL_SHARD));
+        cluster.getOwner(CONTROL_SHARD).restartFromSnapshot();
+        cluster.deliverAllMessages();
+
+        issueAmount(PAYEE, 101);
+        assertThat(readIssuedAmount()).isEqualTo(BORROWED_AMOUNT);
+        issueAmount(PAYEE, 100);
+        assertThat(readIssuedAmount()).isEqualTo(Money.MAX_AMOUNT);
+    }
+
+    @Test
+    void grantsNothingTwiceBeforeTheBorrowerHasReconciled() {
+        Runnable rollback = cluster.prepareRollback(CONTROL_SHARD);
+        issueAmount(PAYER, BORROWED_AMOUNT);
+        rollback.run();
+        cluster.reconcileShards(1, CONTROL_SHARD);
+
+        issueAmount(PAYEE, Money.MAX_AMOUNT / 20 * 9);
+
+        assertThat(readIssuedAmount()).isEqualTo(BORROWED_AMOUNT);
+    }
+
+    @Test
+    void grantsAgainWhatTheBorrowerHasLost() {
+        Runnable rollback = cluster.prepareRollback(0);
+        issueAmount(PAYER, BORROWED_AMOUNT);
+        rollback.run();
+        cluster.reconcileShards(0, CONTROL_SHARD);
+        cluster.deliverAllMessages();
+
+        issueAmount(PAYER, Money.MAX_AMOUNT);
+
+        assertThat(readIssuedAmount()).isEqualTo(Money.MAX_AMOUNT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = MultipleFailuresError.class)
+    void usesNoReturnedAllowanceBeforeTheRecount() {
+        Runnable rollback = cluster.prepareRollback(1);
+        issueAmount(PAYER, BORROWED_AMOUNT);
+        rollback.run();
+
+        issueAmount(PAYEE, 101);
+
+        long issuedAmount = readIssuedAmount();
+        assertAll(() -> assertThat(issuedAmount).isEqualTo(BORROWED_AMOUNT));
+    }
+
+    private void issueAmount(long account, long amount) {
+        var creation = new CreateAccount(account, "EUR", null, amount, Limits.NONE);
+        cluster.submitRequest(creation);
+        cluster.deliverAllMessages();
+        cluster.submitRequest(creation);
+    }
+
+    private long readIssuedAmount() {
+        return ((Response.Audit) cluster.queryCut(new GetAudit(true)))
+                .currencies()
+                .get("EUR")
+                .issued();
+    }
+}
