@@ -35,3 +35,11 @@ a denial still proves that open sagas and waiting writes together exceeded the q
 while fewer sagas than its quota are open. Writes that wait alone on their shards are not counted, and are served in turn.
 
 **Test.** `QuotaTest.answersEveryWriteWithinTenSecondsAndDeniesOnlyDemandBeyondTheQuota`.
+
+## Third attempt
+
+A model acting as an independent tester sent groups of 20 legs at twelve times the quota. None got 429, and some got 503 `no_quorum` after 41 s, because a waiting group counted as one saga.
+It now counts with its legs. Writes that wait alone on many shards still prove no excess, so one that has waited 9 s and through three recalls gets 429 `overloaded`.
+A limit of 6 s refused clients that stayed within their quota.
+
+Tests: `QuotaTest.deniesGroupsWhoseWaitingLegsExceedTheQuota` and `refusesAWriteThatWaitsTooLongForTheTurnOfItsShard`.

@@ -20,11 +20,10 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.Principal;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -201,28 +200,83 @@ class QuotaTest {
             cluster.createAccount(PAYEES[shard], null, 0);
         }
         setQuotas(cluster, new Quotas(Quotas.UNLIMITED, quota));
-        record Write(String key, int shard, int startMillis) {}
         Random random = new Random(1);
-        int tickMillis = 100;
-        Queue<Write> writes = new ArrayDeque<>();
+
+        List<Response> responses = runClients(cluster, bank, clientCount, 100, (clientIndex, key) -> {
+            int shard = random.nextInt(3);
+            return new CreateTransfer(PAYERS[shard], key, PAYEES[(shard + 1) % 3], 1, 10_000, null, false, true);
+        });
+
+        assertThat(responses).filteredOn(Response.Transfer.class::isInstance).hasSizeGreaterThan(quota);
+        List<Response> problems =
+                responses.stream().filter(Response.Problem.class::isInstance).toList();
+        problems.forEach(problem -> assertProblem(problem, ErrorCode.QUOTA_EXCEEDED));
+        assertThat(!problems.isEmpty()).as("has denials").isEqualTo(expectsDenials);
+    }
+
+    @Test
+    void deniesGroupsWhoseWaitingLegsExceedTheQuota() {
+        var fixture = new GroupFixture(null, new TestCluster(1_000));
+        setQuotas(fixture.cluster, new Quotas(Quotas.UNLIMITED, 50));
+
+        List<Response> responses = runClients(fixture.cluster, fixture.bank, 24, 100, (clientIndex, key) -> {
+            long[] leg = {PAYERS[clientIndex % 3], PAYEES[(clientIndex + 1) % 3], 1};
+            return fixture.createRequest(
+                    key,
+                    IntStream.range(0, 3 * 10)
+                            .mapToLong(index -> leg[index % 3])
+                            .toArray());
+        });
+
+        assertThat(responses).anyMatch(Response.Transfer.class::isInstance);
+        assertThat(responses)
+                .filteredOn(Response.Problem.class::isInstance)
+                .isNotEmpty()
+                .allSatisfy(problem -> assertProblem(problem, ErrorCode.QUOTA_EXCEEDED));
+    }
+
+    /** No shard has a backlog, and no saga stays open, so the pool never denies. Slow messages stand for many shards. */
+    @Test
+    void refusesAWriteThatWaitsTooLongForTheTurnOfItsShard() {
+        var fixture = new GroupFixture(null, new TestCluster(1_000));
+        setQuotas(fixture.cluster, new Quotas(Quotas.UNLIMITED, 1));
+
+        List<Response> responses = runClients(
+                fixture.cluster,
+                fixture.bank,
+                3,
+                900,
+                (shard, key) -> new CreateTransfer(PAYERS[shard], key, PAYEES[shard], 1, 10_000, null, false, true));
+
+        assertThat(responses).anyMatch(Response.Transfer.class::isInstance);
+        assertThat(responses)
+                .filteredOn(Response.Problem.class::isInstance)
+                .isNotEmpty()
+                .allSatisfy(problem -> assertProblem(problem, ErrorCode.OVERLOADED));
+    }
+
+    /** Each client resubmits one write until it is answered, which must take less than 10 s, and then creates the next. */
+    private static List<Response> runClients(
+            TestCluster cluster,
+            Principal principal,
+            int clientCount,
+            int tickMillis,
+            BiFunction<Integer, String, Request> createWrite) {
+        record Write(Request request, int startMillis) {}
+        Write[] writes = new Write[clientCount];
         List<Response> responses = new ArrayList<>();
-        for (int nowMillis = 0; nowMillis < 20_000; nowMillis += tickMillis) {
-            while (writes.size() < clientCount) {
-                writes.add(new Write(nowMillis + "-" + writes.size(), random.nextInt(3), nowMillis));
-            }
+        for (int nowMillis = 0; nowMillis < 200 * tickMillis; nowMillis += tickMillis) {
             for (int index = 0; index < clientCount; index++) {
-                Write write = writes.remove();
-                assertThat(nowMillis - write.startMillis())
-                        .as("wait of %s in ms", write)
+                if (writes[index] == null) {
+                    writes[index] = new Write(createWrite.apply(index, nowMillis + "-" + index), nowMillis);
+                }
+                assertThat(nowMillis - writes[index].startMillis())
+                        .as("wait of %s in ms", writes[index])
                         .isLessThan(10_000);
-                long payee = PAYEES[(write.shard() + 1) % 3];
-                Response response = cluster.submitRequest(
-                        bank,
-                        new CreateTransfer(PAYERS[write.shard()], write.key(), payee, 1, 10_000, null, false, true));
-                if (response == null) {
-                    writes.add(write);
-                } else {
+                Response response = cluster.submitRequest(principal, writes[index].request());
+                if (response != null) {
                     responses.add(response);
+                    writes[index] = null;
                 }
             }
             // Each message takes one tick.
@@ -236,12 +290,7 @@ class QuotaTest {
             }
             cluster.advanceTime(tickMillis);
         }
-
-        assertThat(responses).filteredOn(Response.Transfer.class::isInstance).hasSizeGreaterThan(quota);
-        List<Response> problems =
-                responses.stream().filter(Response.Problem.class::isInstance).toList();
-        problems.forEach(problem -> assertProblem(problem, ErrorCode.QUOTA_EXCEEDED));
-        assertThat(!problems.isEmpty()).as("has denials").isEqualTo(expectsDenials);
+        return responses;
     }
 
     private static CreateAccount createAccount(long id) {

@@ -182,10 +182,13 @@ public final class QuotaAllowances {
             QuotaBacklog backlog = getAllowance(
                             new QuotaId(participantId, QuotaId.Resource.OPEN_SAGAS, participant.quotasVersion()))
                     .backlog;
-            if (result instanceof ApplyResult.Resubmit) {
-                backlog.addWrite(write, context.getTimeMillis());
-            } else {
+            if (!(result instanceof ApplyResult.Resubmit)) {
                 backlog.removeWrite(write);
+            } else if (!backlog.tryAddWrite(write, count, context.getTimeMillis())) {
+                return new ApplyResult.Ready(new Response.Problem(
+                        ErrorCode.OVERLOADED,
+                        "Other writes of participant=%s keep taking quotas.open_sagas. The request had no effect."
+                                .formatted(participant.name())));
             }
         }
         return result;
@@ -222,7 +225,7 @@ public final class QuotaAllowances {
                 ? Math.min(allowance.maxUsage, usage + allowance.requestedCount)
                 : 0;
         storeAllowance(allowance);
-        long demand = usage + allowance.backlog.applyRecall(context.getTimeMillis());
+        long demand = usage + allowance.backlog.applyRecall(allowance.requestedCount, context.getTimeMillis());
         sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(demand, allowance.maxUsage)));
     }
 
