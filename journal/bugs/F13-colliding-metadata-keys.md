@@ -25,3 +25,13 @@ Calls with fewer failures now go first, and wait for their own backoff. The cost
 
 Another such tester showed that this order starved failed calls behind one that never gets a verdict. Every 250 ms, a working endpoint now gets the calls of the next failure count in turn.
 `EndpointQueueTest.repeatsAFailedCallWhileAnotherNeverGetsAVerdict` shows it.
+
+## Third attempt
+
+A model acting as an independent tester sent two refused lines per second, and 378 of another bank's 1,500 payments expired. Each failure shrank and paused all repeated posts, so valid lines drained more slowly than they arrived.
+A failed post is now split, and both halves are posted at once. After 32 splits without a success, the paced halving takes over.
+
+Smaller posts harm an endpoint that limits its rate of posts: in a model of one post per 100 ms, it got 8,408 of 15,000 lines with the second attempt, and 259 with splitting. Status 429 and 503 and failed connection attempts
+therefore only cause the backoff of 0.3.0, and that model gets 14,951. The cost is that an endpoint which answers 503 because of one line stops its own queue, as in 0.3.0.
+
+Tests: `EndpointQueueTest.keepsUpWithValidCallsWhileRefusedOnesKeepArriving` and `keepsUpWithAnEndpointThatLimitsItsRateOfPosts`.

@@ -16,6 +16,14 @@ public record EndpointBatch(
     /** A post is overdue after this time without a response. Its connection may be dead, so its calls are posted once more. */
     public static final long REPEAT_DELAY_NANOS = 1_000_000_000;
 
+    /** Why a post failed. */
+    public enum Failure {
+        /** The endpoint is unreachable or limits its load, so smaller posts would only add to that load. */
+        UNAVAILABLE,
+        /** One of the lines may be the cause. */
+        REFUSED
+    }
+
     /** A call with the epoch that fences it. */
     public record Line(EndpointCall call, long epoch) {}
 

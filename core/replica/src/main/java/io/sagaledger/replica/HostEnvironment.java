@@ -27,7 +27,7 @@ public interface HostEnvironment {
     void postCalls(
             EndpointBatch batch,
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Runnable onFailure);
+            Consumer<EndpointBatch.Failure> onFailure);
 
     /** Reports settings that a local replica has applied. Versions from different replicas can repeat or decrease. */
     void onSettings(MachineSettings settings);

@@ -58,7 +58,7 @@ class SettingsReplacementTest {
                 .postCalls(
                         new EndpointBatch(participantId, machine.getSettings(), 0, Long.MAX_VALUE, List.of(line)),
                         outcomeMapper -> outcomes.add(outcomeMapper.apply(line)),
-                        () -> {});
+                        _ -> {});
 
         assertThat(outcomes).containsExactly(EndpointBatch.Outcome.UNANSWERED);
     }

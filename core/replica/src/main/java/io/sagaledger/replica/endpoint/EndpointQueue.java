@@ -32,6 +32,9 @@ final class EndpointQueue {
     /** Calls without a verdict return with the same failure count, so at this interval a working endpoint gets those of another count. */
     private static final long ROUND_ROBIN_INTERVAL_NANOS = 250_000_000;
 
+    /** Enough to isolate several refused calls of a full post. An outage costs twice as many posts before the backoff starts. */
+    private static final int MAX_SPLITS_WITHOUT_SUCCESS = 32;
+
     private static final int MIN_PURGE_SIZE = 4096;
 
     private static final class Post {
@@ -48,6 +51,11 @@ final class EndpointQueue {
     private final int participantId;
     private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
     private final ResumedCalls resumedCalls = new ResumedCalls();
+    /** The halves of failed posts, which are posted without a delay. */
+    private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>();
+
+    private int splitsSinceSuccess;
+
     /** The open posts that are not overdue, oldest first. */
     private final ArrayDeque<Post> recentPosts = new ArrayDeque<>();
 
@@ -57,6 +65,7 @@ final class EndpointQueue {
     private long backoffNanos;
 
     private long lastFailureNanos = Long.MIN_VALUE;
+    private EndpointBatch.Failure lastFailure = EndpointBatch.Failure.REFUSED;
     private long nextRoundRobinNanos = Long.MIN_VALUE;
     private int purgeSize = MIN_PURGE_SIZE;
     /**
@@ -87,13 +96,14 @@ final class EndpointQueue {
     /** Posts a batch if one is due, and returns when to call again. */
     long flushCalls(int maxResumedCalls) {
         repeatOverdueCalls();
+        postSplitCalls();
         // Behind a dead endpoint the queues stay within twice the number of pending calls.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ScheduledCall::isObsolete);
             resumedCalls.removeObsoleteCalls();
             purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
         }
-        if (getQueuedCount() == 0 || recentPosts.size() >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS) {
+        if (getQueuedCount() == 0 || isWindowFull()) {
             return Long.MAX_VALUE;
         }
         if (context.getNowNanos() >= getPostDueNanos()) {
@@ -114,6 +124,40 @@ final class EndpointQueue {
         return getPostDueNanos();
     }
 
+    private boolean isWindowFull() {
+        return recentPosts.size() >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS;
+    }
+
+    private void postSplitCalls() {
+        while (!splitPosts.isEmpty() && !isWindowFull()) {
+            ArrayDeque<ScheduledCall> half = new ArrayDeque<>(splitPosts.remove());
+            List<ScheduledCall> calls = new ArrayList<>();
+            takeCalls(half, half.size(), MAX_POST_BYTES, calls);
+            half.forEach(resumedCalls::add);
+            if (!calls.isEmpty()) {
+                postCalls(calls);
+            }
+        }
+    }
+
+    /** Repeats the calls of a failed post in two halves, unless the endpoint itself seems to fail. */
+    private boolean trySplitPost(Post post) {
+        int callCount = post.calls.size();
+        if (callCount == 1
+                || splitsSinceSuccess >= MAX_SPLITS_WITHOUT_SUCCESS
+                || splitPosts.size() >= MAX_OPEN_POSTS
+                || !recentPosts.contains(post)
+                || post.calls.stream().allMatch(ScheduledCall::isSuspect)) {
+            return false;
+        }
+        splitsSinceSuccess++;
+        endPost(post, _ -> true);
+        post.calls.replaceAll(call -> call.withDuplicate(false));
+        splitPosts.add(post.calls.subList(0, callCount / 2));
+        splitPosts.add(post.calls.subList(callCount / 2, callCount));
+        return true;
+    }
+
     /** An overdue post stays open, because its endpoint may only be slow. The worker's ticks make this run often enough. */
     private void repeatOverdueCalls() {
         while (!recentPosts.isEmpty() && context.getNowNanos() >= recentPosts.getFirst().overdueNanos) {
@@ -130,6 +174,9 @@ final class EndpointQueue {
                 getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
         if (backoffNanos == 0) {
             return dueNanos;
+        }
+        if (lastFailure == EndpointBatch.Failure.UNAVAILABLE) {
+            return Math.max(dueNanos, lastFailureNanos + backoffNanos);
         }
         int failureCount = newCalls.isEmpty() ? resumedCalls.getMinFailureCount() : 0;
         return Math.max(
@@ -189,7 +236,8 @@ final class EndpointQueue {
         var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
         var post = new Post(calls, context.getNowNanos() + EndpointBatch.REPEAT_DELAY_NANOS);
         recentPosts.add(post);
-        context.getEnvironment().postCalls(batch, outcomes -> onResponse(post, outcomes), () -> onFailure(post));
+        context.getEnvironment()
+                .postCalls(batch, outcomes -> onResponse(post, outcomes), failure -> onFailure(post, failure));
     }
 
     private void endPost(Post post, Predicate<ScheduledCall> recordAnswer) {
@@ -205,15 +253,29 @@ final class EndpointQueue {
 
     private void onResponse(Post post, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
         backoffNanos = 0;
+        splitsSinceSuccess = 0;
         resumedCallLimit =
                 resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());
         endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
     }
 
-    private void onFailure(Post post) {
+    private void onFailure(Post post, EndpointBatch.Failure failure) {
+        lastFailure = failure;
+        if (failure == EndpointBatch.Failure.UNAVAILABLE) {
+            endPost(post, _ -> false);
+            increaseBackoff(post);
+            return;
+        }
         post.calls.replaceAll(call -> call.withFailure(post.calls.size() == 1));
+        if (trySplitPost(post)) {
+            return;
+        }
         endPost(post, _ -> false);
         resumedCallLimit = Math.max(1, post.calls.size() / 2);
+        increaseBackoff(post);
+    }
+
+    private void increaseBackoff(Post post) {
         // Concurrent posts that fail together count as one failure.
         if (post.overdueNanos - EndpointBatch.REPEAT_DELAY_NANOS > lastFailureNanos || backoffNanos == 0) {
             lastFailureNanos = context.getNowNanos();

@@ -29,6 +29,11 @@ record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int 
                 Math.min(failureCount + (wasAlone ? MAX_FAILURE_COUNT / 2 : 1), MAX_FAILURE_COUNT));
     }
 
+    /** Returns whether this call is probably the cause of its failures. */
+    boolean isSuspect() {
+        return failureCount >= MAX_FAILURE_COUNT / 2;
+    }
+
     EndpointBatch.Line createLine() {
         return new EndpointBatch.Line(call, owner.getEpoch());
     }

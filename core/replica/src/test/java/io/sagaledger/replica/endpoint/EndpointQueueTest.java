@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EndpointQueueTest {
     private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
@@ -28,7 +30,7 @@ class EndpointQueueTest {
     private record Post(
             EndpointBatch batch,
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Runnable onFailure) {}
+            Consumer<EndpointBatch.Failure> onFailure) {}
 
     private final List<Post> posts = new ArrayList<>();
     private long nowNanos;
@@ -42,7 +44,7 @@ class EndpointQueueTest {
                     posts.add(new Post(
                             (EndpointBatch) arguments[0],
                             (Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>>) arguments[1],
-                            (Runnable) arguments[2]));
+                            (Consumer<EndpointBatch.Failure>) arguments[2]));
                 default -> null;
             });
 
@@ -74,7 +76,7 @@ class EndpointQueueTest {
     void queuesACallOnceWhenBothOfItsPostsFail() {
         scheduler.addNewCall(owner, new Call(1, 0));
         advanceTime(2_000);
-        posts.forEach(post -> post.onFailure().run());
+        posts.forEach(post -> post.onFailure().accept(EndpointBatch.Failure.REFUSED));
         advanceTime(500);
 
         assertThat(posts).hasSize(3).allMatch(post -> post.batch().lines().size() == 1);
@@ -151,6 +153,70 @@ class EndpointQueueTest {
         assertThat(serveRefusingNegativeNumbers(5_000)).hasSize(10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10,250", "1,250", "1,50"})
+    void keepsUpWithValidCallsWhileRefusedOnesKeepArriving(int validIntervalMillis, int refusedIntervalMillis) {
+        int validCount = 0;
+        int deliveredCount = 0;
+        for (int millis = 0; millis < 30_000; millis++) {
+            if (millis % validIntervalMillis == 0) {
+                scheduler.addNewCall(owner, new Call(1, validCount++));
+            }
+            if (millis % refusedIntervalMillis == 0) {
+                scheduler.addNewCall(owner, new Call(1, -1 - millis));
+            }
+            deliveredCount += serveRefusingNegativeNumbers(1).size();
+
+            assertThat(validCount - deliveredCount)
+                    .as("undelivered calls at millis=%d, against the arrivals of 2 s", millis)
+                    .isLessThan(2_000 / validIntervalMillis);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,0", "300,0", "1000,0", "100,5000", "300,5000"})
+    void keepsUpWithAnEndpointThatLimitsItsRateOfPosts(int minIntervalMillis, int outageMillis) {
+        int deliveredCount = 0;
+        int lastSuccessMillis = outageMillis - minIntervalMillis;
+        for (int millis = 0; millis < 30_000; millis++) {
+            if (millis % 2 == 0) {
+                scheduler.addNewCall(owner, new Call(1, millis));
+            }
+            advanceTime(1);
+            for (Post post : posts) {
+                if (millis - lastSuccessMillis < minIntervalMillis) {
+                    post.onFailure().accept(EndpointBatch.Failure.UNAVAILABLE);
+                } else {
+                    lastSuccessMillis = millis;
+                    deliveredCount += post.batch().lines().size();
+                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                }
+            }
+            posts.clear();
+        }
+
+        assertThat(deliveredCount).isGreaterThan(14_000);
+    }
+
+    @Test
+    void sendsFewPostsToAnEndpointThatHasJustFailed() {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        serveRefusingNegativeNumbers(100);
+        for (int number = -1; number >= -1_000; number--) {
+            scheduler.addNewCall(owner, new Call(1, number));
+        }
+
+        int postCount = 0;
+        for (int millis = 0; millis < 10_000; millis++) {
+            advanceTime(1);
+            postCount += posts.size();
+            posts.forEach(post -> post.onFailure().accept(EndpointBatch.Failure.REFUSED));
+            posts.clear();
+        }
+
+        assertThat(postCount).isLessThan(150);
+    }
+
     @Test
     void repeatsAFailedCallWhileAnotherNeverGetsAVerdict() {
         var failedCall = new Call(1, 1);
@@ -161,7 +227,7 @@ class EndpointQueueTest {
             advanceTime(1);
             for (Post post : posts) {
                 if (post.batch().lines().stream().anyMatch(line -> line.call().equals(failedCall))) {
-                    post.onFailure().run();
+                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
                 } else {
                     post.onResponse().accept(_ -> EndpointBatch.Outcome.UNANSWERED);
                 }
@@ -182,7 +248,7 @@ class EndpointQueueTest {
                         .map(EndpointBatch.Line::call)
                         .toList();
                 if (calls.stream().anyMatch(call -> ((Call) call).number() < 0)) {
-                    post.onFailure().run();
+                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
                 } else {
                     deliveredCalls.addAll(calls);
                     post.onResponse()
@@ -205,7 +271,7 @@ class EndpointQueueTest {
             advanceTime(1);
             for (Post post : posts) {
                 if (millis < 60_000) {
-                    post.onFailure().run();
+                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
                 } else {
                     deliveredCount += post.batch().lines().size();
                     post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));

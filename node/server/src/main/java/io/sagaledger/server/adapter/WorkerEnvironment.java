@@ -5,9 +5,11 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.approval.EndpointUnavailableException;
 import io.sagaledger.server.thread.Mailbox;
 import io.sagaledger.transport.FrameReceiver;
 import io.sagaledger.transport.Lane;
@@ -53,11 +55,18 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
 
     @Override
     public void postApprovals(
-            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts, Runnable onFailure) {
+            ApprovalBatch batch,
+            Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts,
+            Consumer<EndpointBatch.Failure> onFailure) {
         var _ = outputs.approvals()
                 .postBatch(batch)
-                .whenComplete((verdicts, failure) ->
-                        mailbox.postTask(failure == null ? _ -> onVerdicts.accept(verdicts) : _ -> onFailure.run()));
+                .whenComplete((verdicts, failure) -> mailbox.postTask(
+                        failure == null
+                                ? _ -> onVerdicts.accept(verdicts)
+                                : _ -> onFailure.accept(
+                                        failure instanceof EndpointUnavailableException
+                                                ? EndpointBatch.Failure.UNAVAILABLE
+                                                : EndpointBatch.Failure.REFUSED)));
     }
 
     @Override

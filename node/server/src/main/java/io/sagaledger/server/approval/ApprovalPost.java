@@ -20,6 +20,10 @@ record ApprovalPost(
         return !result.isDone();
     }
 
+    void recordUnavailable(String reason) {
+        result.completeExceptionally(new EndpointUnavailableException(reason));
+    }
+
     void recordFailure(String reason) {
         result.completeExceptionally(new IOException(reason));
     }

@@ -25,7 +25,6 @@ import io.netty.util.concurrent.Future;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.EventLoops;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.InstantSource;
@@ -56,7 +55,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private record Origin(InetSocketAddress address, long poolGeneration) {}
 
     /** The only failure that says nothing against the connection. */
-    private static final class LeaseExpiredException extends IOException {
+    private static final class LeaseExpiredException extends EndpointUnavailableException {
         LeaseExpiredException() {
             super("the lease expired before the request was written");
         }
@@ -186,7 +185,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
             if (step.isSuccess()) {
                 nextStep.accept(step.getNow());
             } else {
-                post.recordFailure(step.cause().toString());
+                post.recordUnavailable(step.cause().toString());
             }
         });
     }
@@ -201,7 +200,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
 
     private void writeRequest(Channel channel, ApprovalPost post) {
         if (post.result().isDone() || !channel.isActive()) {
-            post.recordFailure("the connection closed before the request");
+            post.recordUnavailable("the connection closed before the request");
             return;
         }
         if (!post.reserveOrFail(

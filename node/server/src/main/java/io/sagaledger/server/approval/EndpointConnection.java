@@ -6,6 +6,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -62,6 +63,9 @@ final class EndpointConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (statusClass == HttpStatusClass.SUCCESS) {
             parser = new VerdictParser();
             keepAlive = HttpUtil.isKeepAlive(head);
+        } else if (head.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || head.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            post.recordUnavailable("the response has status=" + head.status().code());
         } else if (statusClass != HttpStatusClass.INFORMATIONAL) {
             post.recordFailure("the response has status=" + head.status().code());
         }

@@ -164,6 +164,19 @@ class ApprovalPosterTest {
     }
 
     @Test
+    void reportsTheEndpointAsUnavailableOnlyForStatus429And503() {
+        for (int status : List.of(400, 429, 500, 503)) {
+            Throwable failure = poster.postBatch(createBatch("bank", serveResponse(status, ""), Long.MAX_VALUE))
+                    .handle((_, thrown) -> thrown)
+                    .join();
+
+            assertThat(failure).hasMessageContaining("status=" + status);
+            assertThat(failure instanceof EndpointUnavailableException).isEqualTo(status == 429 || status == 503);
+            server.removeContext("/approve");
+        }
+    }
+
+    @Test
     void failsOnMalformedResponse() {
         assertFailure(
                 createBatch("bank", serveResponse(200, APPROVED_LINE + "{\"transfer_id\""), Long.MAX_VALUE), "JSON");

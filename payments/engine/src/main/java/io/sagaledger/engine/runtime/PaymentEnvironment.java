@@ -13,7 +13,9 @@ import java.util.function.Function;
 public interface PaymentEnvironment extends HostEnvironment {
     /** Posts a batch and later runs exactly one callback, within a bounded time: {@code onVerdicts} after a successful response. */
     void postApprovals(
-            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts, Runnable onFailure);
+            ApprovalBatch batch,
+            Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts,
+            Consumer<EndpointBatch.Failure> onFailure);
 
     /** Reports settings that a local replica has applied. Versions from different replicas can repeat or decrease. */
     void onSettings(Settings settings);
@@ -27,7 +29,7 @@ public interface PaymentEnvironment extends HostEnvironment {
     default void postCalls(
             EndpointBatch calls,
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Runnable onFailure) {
+            Consumer<EndpointBatch.Failure> onFailure) {
         ApprovalBatch batch = ApprovalMapper.createBatch(calls);
         Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts =
                 verdicts -> onResponse.accept(line -> ApprovalMapper.mapVerdict(line, verdicts));

@@ -24,6 +24,7 @@ import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
+import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
@@ -474,14 +475,16 @@ public final class NodeProcess {
 
         @Override
         public void postApprovals(
-                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onDiskStates, Runnable onFailure) {
+                ApprovalBatch batch,
+                Consumer<Map<TransferId, ApprovalBatch.Answer>> onDiskStates,
+                Consumer<EndpointBatch.Failure> onFailure) {
             context.checker().checkApprovalCall(node, batch);
             context.approvalEndpoint()
                     .receivePost(
                             batch,
                             tasks,
                             diskStates -> loop.execute(() -> onDiskStates.accept(diskStates)),
-                            () -> loop.execute(onFailure));
+                            () -> loop.execute(() -> onFailure.accept(EndpointBatch.Failure.REFUSED)));
         }
 
         @Override

@@ -35,7 +35,7 @@ final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
     public void postCalls(
             EndpointBatch batch,
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Runnable onFailure) {
+            Consumer<EndpointBatch.Failure> onFailure) {
         throw new IllegalStateException("only an owner calls endpoints, and a replay has none");
     }
 
