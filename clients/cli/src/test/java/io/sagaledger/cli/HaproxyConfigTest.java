@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -9,10 +10,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +102,27 @@ class HaproxyConfigTest {
 
         assertThat(statuses).map(CompletableFuture::join).containsOnly(200);
         assertThat(repeatedPaths).containsExactlyInAnyOrderElementsOf(KEYED_PATHS);
+    }
+
+    @Test
+    void doesNotRepeatARequestWhoseClientHasLeft() throws Exception {
+        startProxy(HEALTH_CHECKS);
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream()
+                    .write(
+                            "PATCH /v1/accounts/1 HTTP/1.1\r\nHost: node\r\nIdempotency-Key: key\r\nContent-Length: 2\r\n\r\n{}"
+                                    .getBytes(StandardCharsets.UTF_8));
+            await().pollInterval(Duration.ofMillis(5))
+                    .atMost(Duration.ofMinutes(1))
+                    .until(() -> requestedPaths.contains("/v1/accounts/1"));
+        }
+        assumeTrue(repeatedPaths.isEmpty(), "the host delayed the client beyond the first repetition");
+
+        // The response to this request follows its own repetition, which is due later.
+        assertThat(sendRequest(client, port, "/v1/accounts/2").join()).isEqualTo(200);
+        Thread.sleep(200);
+
+        assertThat(repeatedPaths).containsExactly("/v1/accounts/2");
     }
 
     @Test
