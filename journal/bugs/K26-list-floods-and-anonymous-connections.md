@@ -13,7 +13,12 @@ A `list_holds` line is admitted as one read, and then scans every shard. All lin
 
 ## Anonymous connections
 
-Open. Until a connection has presented a token, the node cannot tell it from a flood. If more connections arrive during its handshake than half of the anonymous memory holds, it is evicted.
-Shares by source address were not built, because behind a proxy all clients have one address.
+Until a connection has presented a token, only its address tells it from a flood. If more connections arrived during its handshake than half of the anonymous memory holds, it was evicted.
 
-`AnonymousMemoryTest.keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit` is expected to fail.
+**Fixed for a flood from another address.** `AnonymousMemory` closes connections of the address, or IPv6 /64 prefix, that holds the most, in steps of 128 KiB.
+`AnonymousMemoryTest.keepsANewConnectionDuringAFloodFromAnotherAddress` shows it. Cost: one more sorted set, and under a flood from many addresses, a large pool that connects at once from one address is closed first.
+
+**Given up for a flood from the client's own address, as behind a TCP load balancer, or from more addresses than connections fit.** The node must then close some of the connections, and they are equal until the token arrives. Any rule that keeps
+the valid one in one run closes it in the run in which it swaps positions with a closed one.
+
+`AnonymousMemoryTest.keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit` shows that remainder, and is expected to fail.

@@ -1,15 +1,21 @@
 package io.sagaledger.gateway.http;
 
 import io.sagaledger.memory.MemoryBudget;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that one event loop spends for no participant: on connections that have presented no token, on requests whose
- * token awaits verification, and on public responses and refusals. Such callers cannot be told apart, so refusing new ones
- * would let one of them exclude all. Instead, connections are closed to make room: large holders first, then the oldest.
+ * token awaits verification, and on public responses and refusals. Only their addresses tell such callers apart, so refusing new ones
+ * would let one of them exclude all. Instead, connections are closed to make room: those of the address that holds the most, and of these large holders first, then the oldest.
  *
  * <p>Up to half of the limit is protected for a while from younger holders. Otherwise a pool that opens more connections at once than fit
  * would displace each of them with its own reconnections, and never finish a handshake.
@@ -22,14 +28,22 @@ public final class AnonymousMemory {
 
     private static final long PROTECTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** One host can use every address of an IPv6 subnet. */
+    private static final int MAX_PREFIX_BYTES = 8;
+
+    private static final Comparator<Holder> HOLDER_ORDER = Comparator.<Holder>comparingLong(
+                    holder -> -(holder.byteCount / SIZE_CLASS_BYTES))
+            .thenComparingLong(holder -> holder.evictionOrderNanos)
+            .thenComparingLong(holder -> holder.sequence);
+
     private final MemoryBudget.Reservation reservation;
     private final MemoryBudget budget;
     private final int eventLoopCount;
     private final LongSupplier nanoClock;
-    private final TreeSet<Holder> evictionOrder =
-            new TreeSet<>(Comparator.<Holder>comparingLong(holder -> -(holder.byteCount / SIZE_CLASS_BYTES))
-                    .thenComparingLong(holder -> holder.evictionOrderNanos)
-                    .thenComparingLong(holder -> holder.sequence));
+    private final Map<ByteBuffer, Source> sourcesByPrefix = new HashMap<>();
+    private final TreeSet<Source> evictionOrder =
+            new TreeSet<>(Comparator.<Source>comparingLong(source -> -(source.byteCount / SIZE_CLASS_BYTES))
+                    .thenComparing(source -> source.holders.first(), HOLDER_ORDER));
     private long liveBytes;
 
     /** The part of {@code liveBytes} whose holders got protection. */
@@ -46,12 +60,22 @@ public final class AnonymousMemory {
         this.eventLoopCount = eventLoopCount;
     }
 
-    Holder createHolder(Runnable closeAction) {
-        return new Holder(closeAction);
+    Holder createHolder(@Nullable SocketAddress remoteAddress, Runnable closeAction) {
+        byte[] address = remoteAddress instanceof InetSocketAddress socket
+                ? socket.getAddress().getAddress()
+                : new byte[0];
+        return new Holder(ByteBuffer.wrap(address, 0, Math.min(address.length, MAX_PREFIX_BYTES)), closeAction);
+    }
+
+    /** The live holders with one address prefix. It has at least one. */
+    private static final class Source {
+        private final TreeSet<Holder> holders = new TreeSet<>(HOLDER_ORDER);
+        private long byteCount;
     }
 
     /** The anonymous bytes of one connection. */
     final class Holder {
+        private final ByteBuffer prefix;
         private final Runnable closeAction;
         private long byteCount;
         private long evictionOrderNanos;
@@ -59,7 +83,8 @@ public final class AnonymousMemory {
         private boolean hasProtection;
         private boolean evicted;
 
-        private Holder(Runnable closeAction) {
+        private Holder(ByteBuffer prefix, Runnable closeAction) {
+            this.prefix = prefix;
             this.closeAction = closeAction;
         }
 
@@ -75,7 +100,7 @@ public final class AnonymousMemory {
             changeByteCount(addedBytes);
             while (liveBytes > limitBytes) {
                 boolean evictOthers = evicted || evictedBytes <= limitBytes;
-                (evictOthers ? evictionOrder.first() : this).evictConnection();
+                (evictOthers ? evictionOrder.first().holders.first() : this).evictConnection();
             }
         }
 
@@ -92,17 +117,37 @@ public final class AnonymousMemory {
                 evictedBytes += deltaBytes;
                 return;
             }
-            evictionOrder.remove(this);
+            setListed(false);
             byteCount += deltaBytes;
             liveBytes += deltaBytes;
             protectedBytes += hasProtection ? deltaBytes : 0;
-            if (byteCount > 0) {
-                evictionOrder.add(this);
+            setListed(true);
+        }
+
+        /** Adds this holder to its source, or removes it. A holder without bytes is in no source. */
+        private void setListed(boolean listed) {
+            if (byteCount == 0) {
+                return;
+            }
+            Source source = sourcesByPrefix.computeIfAbsent(prefix, _ -> new Source());
+            if (!source.holders.isEmpty()) {
+                evictionOrder.remove(source);
+            }
+            if (listed) {
+                source.holders.add(this);
+            } else {
+                source.holders.remove(this);
+            }
+            source.byteCount += listed ? byteCount : -byteCount;
+            if (source.holders.isEmpty()) {
+                sourcesByPrefix.remove(prefix);
+            } else {
+                evictionOrder.add(source);
             }
         }
 
         private void evictConnection() {
-            evictionOrder.remove(this);
+            setListed(false);
             evicted = true;
             liveBytes -= byteCount;
             protectedBytes -= hasProtection ? byteCount : 0;

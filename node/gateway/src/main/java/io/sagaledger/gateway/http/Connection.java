@@ -45,7 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.flush = services.flushQueue().createFlush(channel::flush);
         this.memory = new ConnectionMemory(
                 budget,
-                services.anonymousMemory().createHolder(this::closeAbruptly),
+                services.anonymousMemory().createHolder(channel.remoteAddress(), this::closeAbruptly),
                 shareId -> shares.assignShare(this, shareId));
         this.throttle = new InputThrottle(channel, memory);
         this.arrivals = new ArrivalTracker(services.interruptions(), throttle::hasUnprocessedInput);

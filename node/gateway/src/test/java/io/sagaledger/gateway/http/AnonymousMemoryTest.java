@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.memory.MemoryBudget;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -79,6 +83,19 @@ class AnonymousMemoryTest {
         assertThat(connection.closed).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"192.0.2.1,198.51.100.1", "2001:db8::%x,2001:db8:1::1"})
+    void keepsANewConnectionDuringAFloodFromAnotherAddress(String floodPattern, String clientAddress) {
+        IntStream.range(0, 100).forEach(index -> new PooledConnection(floodPattern.formatted(index)));
+        var connection = new PooledConnection(clientAddress);
+
+        IntStream.range(100, 1_000).forEach(index -> new PooledConnection(floodPattern.formatted(index)));
+
+        assertThat(connection.closed).isFalse();
+        assertThat(budget.getReservedBytes()).isEqualTo(400 << 10);
+    }
+
+    /** All connections have one address. */
     @Test
     @ExpectedToFail(value = "K26", withExceptions = MultipleFailuresError.class)
     void keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit() {
@@ -93,11 +110,16 @@ class AnonymousMemoryTest {
 
     private final class PooledConnection {
         static final long BYTES = 10 << 10;
-        final AnonymousMemory.Holder holder = memory.createHolder(this::close);
+        final AnonymousMemory.Holder holder;
         boolean closed;
         int turnCount;
 
         PooledConnection() {
+            this("192.0.2.1");
+        }
+
+        PooledConnection(String address) {
+            holder = memory.createHolder(new InetSocketAddress(InetAddress.ofLiteral(address), 0), this::close);
             holder.addBytes(BYTES);
         }
 
@@ -109,7 +131,7 @@ class AnonymousMemoryTest {
 
     private AnonymousMemory.Holder addHolder(String name, long kibibytes) {
         nowNanos += TimeUnit.MINUTES.toNanos(1);
-        AnonymousMemory.Holder holder = memory.createHolder(() -> closedNames.add(name));
+        AnonymousMemory.Holder holder = memory.createHolder(null, () -> closedNames.add(name));
         holder.addBytes(kibibytes << 10);
         return holder;
     }
