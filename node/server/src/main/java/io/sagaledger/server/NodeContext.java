@@ -84,6 +84,7 @@ final class NodeContext {
         requests = new RequestDispatcher(topology, threads.workers);
         operatorTokens = new OperatorTokenExchange(
                 node,
+                descriptions::getHighestActiveLevel,
                 requests::getSettings,
                 descriptions::listNodes,
                 (peer, frame) -> transport.sendFrame(peer, Lane.CONSOLE, OperatorTokenExchange.EXCHANGE_WORKER, frame));

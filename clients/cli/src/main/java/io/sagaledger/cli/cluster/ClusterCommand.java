@@ -276,7 +276,7 @@ public final class ClusterCommand {
                             + "If the absent machines are gone, first start empty nodes for them: "
                             + "that recovers without loss unless three disks were lost");
         }
-        // A node of release 0.3.0 with an empty disk knows only the token of init, which the other nodes may know as
+        // Below level 4, a node with an empty disk knows only the token of init, which the other nodes may know as
         // revoked.
         try (ClusterApi client = new ClusterApi(connection.createConfig());
                 ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +33,7 @@ public final class OperatorTokenExchange {
     private record Query(Set<Integer> pendingNodes, CompletableFuture<Boolean> answered) {}
 
     private final int localNode;
+    private final IntSupplier activeLevel;
     private final Supplier<Settings> appliedSettings;
     private final Supplier<List<ClusterView.Node>> nodes;
     private final BiConsumer<Integer, byte[]> sender;
@@ -40,13 +42,20 @@ public final class OperatorTokenExchange {
 
     public OperatorTokenExchange(
             int localNode,
+            IntSupplier activeLevel,
             Supplier<Settings> appliedSettings,
             Supplier<List<ClusterView.Node>> nodes,
             BiConsumer<Integer, byte[]> sender) {
         this.localNode = localNode;
+        this.activeLevel = activeLevel;
         this.appliedSettings = appliedSettings;
         this.nodes = nodes;
         this.sender = sender;
+    }
+
+    /** The frames and the file belong to level 4. */
+    boolean isEnabled() {
+        return activeLevel.getAsInt() >= FeatureLevel.LEVEL_4;
     }
 
     public Settings getExcerpt() {
@@ -65,17 +74,18 @@ public final class OperatorTokenExchange {
 
     /**
      * Asks every connected node for newer tokens. The result tells whether the nodes that replied within {@code REPLY_TIMEOUT} span a majority of sites.
-     * A node that does not support level 4 cannot decode the query, and counts as having replied.
+     * Until {@link #isEnabled}, every connected node counts as having replied.
      */
     public CompletableFuture<Boolean> queryPeers() {
         List<ClusterView.Node> connected =
                 nodes.get().stream().filter(ClusterView.Node::reachable).toList();
         var query = new Query(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
-        connected.stream()
-                .filter(node -> node.id() != localNode
-                        && node.release() != null
-                        && node.release().maxFeatureLevel() >= FeatureLevel.LEVEL_4)
-                .forEach(node -> query.pendingNodes().add(node.id()));
+        if (isEnabled()) {
+            connected.stream()
+                    .map(ClusterView.Node::id)
+                    .filter(node -> node != localNode)
+                    .forEach(query.pendingNodes()::add);
+        }
         long nonce = ThreadLocalRandom.current().nextLong();
         queriesByNonce.put(nonce, query);
         ByteWriter frame = startFrame(false, nonce);
