@@ -19,7 +19,7 @@ gateway gives old input a new deadline.
 | Close all connections after a pause | Turns the outcome of every transfer in progress unknown, and misses the accept queue. |
 | Bound each input's arrival by the last time its kernel queue was empty (chosen) | One timer of 50 ms per event loop. Also refuses new updates for about 100 ms after a pause. |
 
-A stall below 1 s does not count as a pause, because a busy machine has such stalls. Only a key protects against those.
+A stall below 1 s does not count as a pause, because a busy machine has such stalls. They have [a rule of their own](bugs/K3-delayed-update-overwrites-freeze.md).
 
 The first version counted the start of an event loop as an interruption. A connection inherits its bound from the loop that accepted it,
 which can have started earlier, so a new gateway refused its first updates.

@@ -16,7 +16,7 @@ The acceptor thus knows the new certificate before the old authority is retired.
 An expired certificate ends its sessions at the peer's next reload, such as its own renewal, and not at the expiry. The certificates from `init` all expire in the same second, so a timer would stop a cluster that
 the docs promise to keep connected.
 
-Cost: one handshake per link and reload, and data that was in flight is sent again. For 20 s part of the traffic travels as datagrams. A renewal after an expiry separates the renewed nodes from the others until those are renewed too.
+Cost: one handshake per link and reload, and data that was in flight is sent again. On five nodes with WAN delays, a renewal and a change of authority changed no owner and failed none of 405 transfers, whose slowest took 1.17 s instead of 0.61 s. For 20 s part of the traffic travels as datagrams. A renewal after an expiry separates the renewed nodes from the others until those are renewed too.
 A dialer of 0.3.0 does not renew its connections, so it reconnects when the authority is retired.
 
 ## Tests

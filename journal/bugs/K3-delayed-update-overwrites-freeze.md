@@ -1,6 +1,6 @@
 # K3: An update that is delayed before a node reads it overwrites a later freeze
 
-Admitted in [the journal](../delayed-updates.md). It is open.
+Admitted in [the journal](../delayed-updates.md). **Fixed for a pause of the node. Given up for a delay outside it.**
 
 ## Symptom
 
@@ -9,18 +9,28 @@ node that was paused for less than 1 s, and is applied after the freeze.
 
 ## Cause
 
-An update's deadline starts when a node reads it. Only a pause of 1 s or more marks unread input as stale.
+An update's deadline starts when a node reads it. Only a pause of 1 s or more marked unread input as stale.
 
-## Why it stays open
+## Fix
+
+From feature level 4, an update that has waited through a stall of 150 ms or more carries `waitMillis`, the time since its socket was last known to be empty. So it arrived between two known times. The shard refuses it as
+[overtaken](F6-update-applied-after-its-504.md) by the earlier one, and once it is applied, protects it by the later one. An update that waited through a stall is thus never applied after one that a node read over 250 ms after its arrival, by log time.
+
+Moving the deadline itself was rejected: a freeze that had waited would count as older than it is, and would no longer keep out a delayed unfreeze.
+
+The bound of a socket needs two ticks to pass a stall, so a client's next update would have got 503. `InterruptionMonitor` now runs those ticks at once.
+
+Cost: of two updates of one account that wait through the same stall of over about 200 ms, as in one batch, the second gets 503. An update that waited gets 409 from a shard that is still activating level 4.
+
+## What remains
 
 No fix is possible for a delay outside the node. Take two runs: in one a proxy holds an unfreeze until after the freeze, and in the other the
 client sends the same bytes after the freeze. The cluster receives the same input at the same times, and must apply the second. Only the client can
 tell them apart, with `If-Match`, or by repeating the unfreeze with its key until it has a response. Requiring either would break existing programs.
 
-For a short pause, the deadline could start at the earliest possible arrival, and the shard would then refuse the update as
-[overtaken](F6-update-applied-after-its-504.md). This was not built. The bound is up to 100 ms early and covers the whole stall, so a client's second update
-of one account would get 503 after any garbage collection or class loading that follows its first.
+Updates within 250 ms of each other, or 400 ms without a detected stall, count as concurrent. An update that waits over 1 s after a stall, or without one, behind earlier requests of its own connection counts from when it is read.
 
 ## Tests
 
-`StaleUpdateTest.datesAnUpdateBeforeTheEndOfAShortPause` is expected to fail.
+`StaleUpdateTest.datesAnUpdateBeforeTheEndOfAShortPause`, and in `OvertakenUpdateTest`, `refusesAnUpdateThatWaitedForAStalledNodeWhileAnotherWasApplied` and `protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead`.
+The remainder has no test, because it would require two results for one input.

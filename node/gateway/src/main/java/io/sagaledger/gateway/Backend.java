@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,11 @@ public interface Backend {
     }
 
     ClusterView getClusterView();
+
+    /** Returns the highest feature level that this node knows its cluster to use. */
+    default int getFeatureLevel() {
+        return FeatureLevel.LATEST;
+    }
 
     /** Returns this node's estimate of the present log time. */
     long getLogTimeMillis();

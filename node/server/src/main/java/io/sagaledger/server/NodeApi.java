@@ -95,6 +95,7 @@ final class NodeApi {
         return new NodeBackend(
                 context.requests,
                 context.operatorTokens,
+                context.featureLevel,
                 context.logClock,
                 monitoring.health,
                 context.metrics,

@@ -12,6 +12,7 @@ import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.MetricRegistry;
+import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class NodeBackend implements Backend {
 
     private final RequestDispatcher requests;
     private final OperatorTokenExchange operatorTokens;
+    private final ActiveFeatureLevel featureLevel;
 
     private final LogClock logClock;
     private final HealthMonitor health;
@@ -33,6 +35,7 @@ final class NodeBackend implements Backend {
     NodeBackend(
             RequestDispatcher requests,
             OperatorTokenExchange operatorTokens,
+            ActiveFeatureLevel featureLevel,
             LogClock logClock,
             HealthMonitor health,
             MetricRegistry metrics,
@@ -40,6 +43,7 @@ final class NodeBackend implements Backend {
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
         this.operatorTokens = operatorTokens;
+        this.featureLevel = featureLevel;
 
         this.logClock = logClock;
         this.health = health;
@@ -66,6 +70,11 @@ final class NodeBackend implements Backend {
     @Override
     public CompletableFuture<Boolean> refreshOperatorTokens() {
         return operatorTokens.queryPeers();
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return featureLevel.getLevel();
     }
 
     @Override

@@ -45,6 +45,29 @@ class OvertakenUpdateTest {
     }
 
     @Test
+    void refusesAnUpdateThatWaitedForAStalledNodeWhileAnotherWasApplied() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        cluster.submitRequest(fenceWrite(FREEZE));
+        cluster.advanceTime(300);
+        long deadlineMillis = cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
+
+        assertProblem(cluster.submitRequest(new FencedWrite(REOPEN, deadlineMillis, null, 800)), ErrorCode.NO_QUORUM);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.FROZEN);
+        assertThat(cluster.submitRequest(new FencedWrite(REOPEN, deadlineMillis, null, 300)))
+                .isInstanceOf(Response.Account.class);
+    }
+
+    @Test
+    void protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        FencedWrite delayed = fenceWrite(REOPEN);
+        cluster.advanceTime(800);
+        cluster.submitRequest(new FencedWrite(FREEZE, cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS, null, 800));
+
+        assertProblem(cluster.submitRequest(delayed), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
     void refusesAnOvertakenChangeOfTheSettings() {
         cluster.activateLevel(FeatureLevel.LATEST);
         FencedWrite delayed = fenceWrite(new PutFee("EUR", new Settings.FeeSchedule(1, 0)));

@@ -90,6 +90,13 @@ public abstract class Exchange {
         return connection.getArrivals().getMonitor().wasInterruptedAfter(earliestArrivalNanos);
     }
 
+    /** Returns how long the input that is being processed may have waited, if that was through a recent stall of the event loop, and otherwise 0. */
+    public final long getStallWaitNanos() {
+        return connection.getArrivals().getMonitor().wasStalledAfter(earliestArrivalNanos)
+                ? System.nanoTime() - earliestArrivalNanos
+                : 0;
+    }
+
     public final boolean isClosed() {
         return closed;
     }

@@ -1,7 +1,6 @@
 package io.sagaledger.gateway.http;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -12,11 +11,21 @@ public final class InterruptionMonitor implements AutoCloseable {
     /** Shorter delays are routine on a busy machine. */
     private static final long MIN_INTERRUPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The time between two ticks from which the event loop counts as stalled. */
+    private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * TICK_INTERVAL_MILLIS);
+
+    /** It takes two further ticks to show that a socket was empty after a stall. They follow at once, so that new input soon counts as new. */
+    private static final int FAST_TICK_COUNT = 2;
+
+    private static final long FAST_TICK_INTERVAL_MILLIS = 1;
+
     /** Half of the 1,024 sockets that one poll reports at least. The other half is for sockets that are only writable. */
     private static final int MAX_ACTIVE_CHANNELS_PER_TICK = 512;
 
     private final BooleanSupplier hasQuorum;
-    private final Future<?> timer;
+    private final EventExecutor eventLoop;
+    private volatile boolean closed;
+    private int remainingFastTickCount;
     private long tickCount;
     private int activeChannelCount;
     private long completePollTick;
@@ -27,10 +36,18 @@ public final class InterruptionMonitor implements AutoCloseable {
     /** Initially before the start of every event loop, because a connection inherits a time from the one that accepts it. */
     private long interruptionNanos = lastTickNanos - TimeUnit.HOURS.toNanos(1);
 
+    private long stallEndNanos = interruptionNanos;
+
     public InterruptionMonitor(EventExecutor eventLoop, BooleanSupplier hasQuorum) {
         this.hasQuorum = hasQuorum;
-        timer = eventLoop.scheduleWithFixedDelay(
-                this::onTick, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        this.eventLoop = eventLoop;
+        scheduleTick(TICK_INTERVAL_MILLIS);
+    }
+
+    private void scheduleTick(long delayMillis) {
+        if (!closed && !eventLoop.isShuttingDown()) {
+            var _ = eventLoop.schedule(this::onTick, delayMillis, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void onTick() {
@@ -41,6 +58,12 @@ public final class InterruptionMonitor implements AutoCloseable {
             // Recent input is left to the router, because its own shard may have a quorum.
             interruptionNanos = nowNanos - MIN_INTERRUPTION_NANOS;
         }
+        if (nowNanos - lastTickNanos >= MIN_STALL_NANOS) {
+            stallEndNanos = nowNanos;
+            remainingFastTickCount = FAST_TICK_COUNT;
+        } else if (remainingFastTickCount > 0) {
+            remainingFastTickCount--;
+        }
         if (activeChannelCount <= MAX_ACTIVE_CHANNELS_PER_TICK) {
             completePollTick = tickCount;
             completePollNanos = lastTickNanos;
@@ -49,6 +72,7 @@ public final class InterruptionMonitor implements AutoCloseable {
         previousTickNanos = lastTickNanos;
         lastTickNanos = nowNanos;
         tickCount++;
+        scheduleTick(remainingFastTickCount > 0 ? FAST_TICK_INTERVAL_MILLIS : TICK_INTERVAL_MILLIS);
     }
 
     /** The event loop polls at least once between two ticks. */
@@ -81,8 +105,15 @@ public final class InterruptionMonitor implements AutoCloseable {
         return interruptionNanos - timeNanos > 0 || System.nanoTime() - lastTickNanos >= MIN_INTERRUPTION_NANOS;
     }
 
+    /** A stall counts only for {@code MIN_INTERRUPTION_NANOS}, because the backlog of a slowed batch can keep an early {@code timeNanos} indefinitely. */
+    boolean wasStalledAfter(long timeNanos) {
+        long nowNanos = System.nanoTime();
+        return nowNanos - lastTickNanos >= MIN_STALL_NANOS
+                || (stallEndNanos - timeNanos > 0 && nowNanos - stallEndNanos < MIN_INTERRUPTION_NANOS);
+    }
+
     @Override
     public void close() {
-        timer.cancel(false);
+        closed = true;
     }
 }

@@ -11,6 +11,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param expiryNanos the time from which no owner applies the writes
  */
 record FencedCall(
-        RouteCall call, long deadlineMillis, @Nullable String key, long expiryNanos, ScheduledExecutorService eventLoop)
+        RouteCall call,
+        long deadlineMillis,
+        long waitMillis,
+        @Nullable String key,
+        long expiryNanos,
+        ScheduledExecutorService eventLoop)
         implements RouteCall {
     /** Bounds how far an owner's log time is behind this node's estimate, including a log clock that slews during the timeout. */
     private static final long CLOCK_MARGIN_MILLIS = 500;
@@ -41,7 +47,10 @@ record FencedCall(
         }
         long expiryNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
-        return new FencedCall(call, deadlineMillis, key, expiryNanos, eventLoop);
+        long waitMillis = backend.getFeatureLevel() >= FeatureLevel.LEVEL_4
+                ? Math.min(TimeUnit.NANOSECONDS.toMillis(exchange.getStallWaitNanos()), FencedWrite.TIMEOUT_MILLIS)
+                : 0;
+        return new FencedCall(call, deadlineMillis, waitMillis, key, expiryNanos, eventLoop);
     }
 
     @Override
@@ -73,6 +82,8 @@ record FencedCall(
     }
 
     private Request fenceRequest(Request request) {
-        return request instanceof Request.Fenceable write ? new FencedWrite(write, deadlineMillis, key) : request;
+        return request instanceof Request.Fenceable write
+                ? new FencedWrite(write, deadlineMillis, key, waitMillis)
+                : request;
     }
 }

@@ -32,6 +32,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
@@ -72,6 +73,12 @@ class GoldenBytesTest {
         GoldenFile golden = new GoldenFile("operations");
         golden.<Request>addSamples(
                 Operations.ALL.stream().map(spec -> spec.type().asSubclass(Request.class)),
+                Request::writeTo,
+                Operations::readRequest);
+        FencedWrite fenced = SampleGenerator.FULL.createSample(FencedWrite.class);
+        golden.<Request>addValue(
+                "FencedWrite/waited",
+                new FencedWrite(fenced.write(), fenced.deadlineMillis(), fenced.key(), 800),
                 Request::writeTo,
                 Operations::readRequest);
         golden.assertUnchanged();

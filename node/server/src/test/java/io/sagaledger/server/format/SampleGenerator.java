@@ -73,6 +73,10 @@ public enum SampleGenerator {
         if (type instanceof ParameterizedType generic) {
             return createContainer(generic, path);
         }
+        if (path.equals(".waitMillis")) {
+            // Release 0.3.0 has no such component, and the samples keep its bytes.
+            return 0L;
+        }
         int number = 1 + Math.floorMod(path.hashCode(), 9_973);
         return switch (type.getTypeName()) {
             // A term of a log never decreases.

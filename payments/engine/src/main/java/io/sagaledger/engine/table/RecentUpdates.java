@@ -35,10 +35,11 @@ public final class RecentUpdates {
         this.context = context;
     }
 
-    /** Returns whether {@code fenced} would overwrite an update that reached a node later. */
+    /** Returns whether {@code fenced} would overwrite an update that a node read after {@code fenced} may have arrived. */
     public boolean isOvertaken(Principal principal, FencedWrite fenced) {
         Long latestMillis = deadlineMillisByTarget.get(findTarget(principal, fenced.write()));
-        return latestMillis != null && fenced.deadlineMillis() < latestMillis - REORDERING_TOLERANCE_MILLIS;
+        return latestMillis != null
+                && fenced.deadlineMillis() - fenced.waitMillis() < latestMillis - REORDERING_TOLERANCE_MILLIS;
     }
 
     public void recordUpdate(Principal principal, FencedWrite fenced) {

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * and authorized as {@code write} is.
  *
  * @param key in the syntax of the header
+ * @param waitMillis how long the write may have waited for a stalled gateway before its deadline was set; 0 before level 4
  */
 public record FencedWrite(
         Request.Fenceable write,
         long deadlineMillis,
-        @Nullable String key) implements Request {
+        @Nullable String key,
+        long waitMillis) implements Request {
     public static final OperationSpec<FencedWrite> SPEC = new OperationSpec<>(
             50,
             FeatureLevel.LEVEL_3,
@@ -40,9 +42,16 @@ public record FencedWrite(
     /** The time from a gateway's submission to the deadline. It covers a takeover. */
     public static final long TIMEOUT_MILLIS = 4_000;
 
+    /** Precedes {@code waitMillis} in the position of the deadline, which is positive. */
+    private static final long WAIT_MARKER = 0;
+
+    public FencedWrite(Request.Fenceable write, long deadlineMillis, @Nullable String key) {
+        this(write, deadlineMillis, key, 0);
+    }
+
     @Override
     public int getMinFeatureLevel() {
-        return Math.max(SPEC.minFeatureLevel(), write.getMinFeatureLevel());
+        return Math.max(waitMillis > 0 ? FeatureLevel.LEVEL_4 : SPEC.minFeatureLevel(), write.getMinFeatureLevel());
     }
 
     @Override
@@ -69,6 +78,10 @@ public record FencedWrite(
     @Override
     public void writeFields(ByteWriter writer) {
         write.writeTo(writer);
+        if (waitMillis > 0) {
+            writer.writeVarLong(WAIT_MARKER);
+            writer.writeVarLong(waitMillis);
+        }
         writer.writeVarLong(deadlineMillis);
         writer.writeNullable(key, KeyCodec::writeKey);
     }
@@ -76,7 +89,13 @@ public record FencedWrite(
     private static FencedWrite readFields(ByteReader reader) {
         Request request = Operations.readRequest(reader);
         if (request instanceof Request.Fenceable write) {
-            return new FencedWrite(write, reader.readVarLong(), reader.readNullable(KeyCodec::readKey));
+            long deadlineMillis = reader.readVarLong();
+            long waitMillis = 0;
+            if (deadlineMillis == WAIT_MARKER) {
+                waitMillis = reader.readVarLong();
+                deadlineMillis = reader.readVarLong();
+            }
+            return new FencedWrite(write, deadlineMillis, reader.readNullable(KeyCodec::readKey), waitMillis);
         }
         throw new MalformedDataException("operation=%s cannot be fenced".formatted(request.getSpec()));
     }
