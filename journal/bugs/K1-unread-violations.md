@@ -11,4 +11,4 @@ each. A [rehearsal](../runbook-rehearsal.md) left 90 of 200 balances unexplained
 ## Open
 
 The runs have not been repeated, so those violations still have no cause. No test can show them, because no broken promise is known.
-`bench` still counts a 424 as a violation, skips sagas whose keys may have expired, and exits with 0 on a `FAIL` without a violation, as its page says.
+[T1](T1-bench-misjudges-archived-sagas.md) covers the other weaknesses of `bench`.

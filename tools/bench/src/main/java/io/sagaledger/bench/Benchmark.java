@@ -240,9 +240,7 @@ final class Benchmark {
         try {
             stages.startStage("check_keys", "Checking the keys");
             check.checkKeys(
-                    driver,
-                    environment.admin().getKeyRetention(),
-                    events == null ? (_, _) -> {} : events::checkDelivered);
+                    driver, environment.admin().getRetention(), events == null ? (_, _) -> {} : events::checkDelivered);
             stages.startStage("check_accounts", "Checking the balances");
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");

@@ -59,12 +59,32 @@ class BenchCommandTest {
 
     @Test
     void passesRunThatOutlastsTheKeyRetention() throws IOException {
-        assertThat(runOnCluster(new FakeLedger(Defect.EXPIRES_KEYS), SiteBehaviour.HEALTHY, TRANSFERS))
+        var ledger = new FakeLedger(Defect.EXPIRES_KEYS);
+        assertThat(runOnCluster(ledger, SiteBehaviour.HEALTHY, TRANSFERS))
                 .as("%s", console)
                 .isZero();
 
-        assertThat(readReport().at("/checks/key_count").asInt()).isOne();
+        assertThat(ledger.getIdLookupCount()).isPositive();
+        assertThat(readReport().at("/checks/key_count").asInt()).isEqualTo(1 + ledger.getIdLookupCount());
         assertThat(readReport().at("/checks/account_count").asInt()).isGreaterThan(300);
+    }
+
+    @Test
+    void passesRunThatOutlastsTheHistoryRetention() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.EXPIRES_HISTORY), SiteBehaviour.HEALTHY, TRANSFERS))
+                .as("%s", console)
+                .isZero();
+    }
+
+    @Test
+    void countsUnavailableArchiveAsMissAndRepeatsTheFinalLookups() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.CANNOT_READ_ARCHIVE), SiteBehaviour.HEALTHY, TRANSFERS))
+                .as("%s", console)
+                .isZero();
+
+        assertThat(readReport().at("/miss_causes/archive_unavailable").asInt()).isOne();
+        assertThat(readReport().at("/checks/key_count").asInt()).isEqualTo(400);
+        assertThat(console.toString()).contains("FAIL");
     }
 
     @Test
@@ -85,6 +105,7 @@ class BenchCommandTest {
     @ParameterizedTest
     @CsvSource({
         "FORGETS_TRANSFER, false, got status=404",
+        "DELETES_RETAINED_HISTORY, false, got status=404",
         "CREDITS_TWICE, false, expected balance+held=",
         "WRONG_FEE, false, expected fee=",
         "APPLIES_REFUSED_TRANSFER, false, observation=REFUSED",

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** An in-memory ledger that answers batch operations, correctly or with one defect. */
 final class FakeLedger {
@@ -36,8 +38,14 @@ final class FakeLedger {
         EXPIRES_TRANSFER,
         /** Applies one hold of the load with an unknown outcome, and refuses its retry. Only a miss. */
         LOSES_HOLD_RESPONSE,
-        /** Not a wrong answer. With {@code key_hours} 0, no lookup finds a transfer. One transfer's outcome stays unknown. */
-        EXPIRES_KEYS
+        /** Not a wrong answer. With {@code key_hours} 0, no lookup by key finds a transfer. One transfer's outcome stays unknown. */
+        EXPIRES_KEYS,
+        /** Not a wrong answer. With {@code key_hours} 0 and {@code history_days} 0, no lookup finds a transfer. */
+        EXPIRES_HISTORY,
+        /** As {@link #EXPIRES_HISTORY}, but without {@code history_days}. */
+        DELETES_RETAINED_HISTORY,
+        /** Not a wrong answer, only a miss. One transfer and the first lookup of each key get 424. */
+        CANNOT_READ_ARCHIVE
     }
 
     private static final int DEFECTIVE_TRANSFER_NUMBER = 20;
@@ -51,6 +59,8 @@ final class FakeLedger {
     private final Map<Long, ObjectNode> accounts = new HashMap<>();
     private final Map<String, ObjectNode> transfersByKey = new HashMap<>();
     private final List<ObjectNode> transfers = new ArrayList<>();
+    private final Set<String> requestedKeys = new HashSet<>();
+    private int idLookupCount;
     private int plainTransferCount;
     private String unansweredKey;
     private long issued;
@@ -68,7 +78,10 @@ final class FakeLedger {
         ObjectNode body = switch (line.path("op").asText()) {
             case "create_account" -> accounts.computeIfAbsent(line.path("id").asLong(), _ -> createAccount(line));
             case "get_account" -> accounts.get(line.path("id").asLong());
-            case "get_transfer" -> findTransfer(line.path("key").asText());
+            case "get_transfer" ->
+                line.has("id")
+                        ? findTransferById(line.path("id").asInt())
+                        : findTransfer(line.path("key").asText());
             case "list_entries" -> accounts.get(line.path("id").asLong());
             case "create_transfer" -> createTransfer(line);
             case "create_hold" -> createHold(line);
@@ -88,7 +101,20 @@ final class FakeLedger {
     }
 
     String getRetention() {
-        return "{\"key_hours\":%d}".formatted(defect == Defect.EXPIRES_KEYS ? 0 : 24);
+        return "{\"key_hours\":%d,\"history_days\":%s}"
+                .formatted(expiresKeys() ? 0 : 24, defect == Defect.EXPIRES_HISTORY ? "0" : "null");
+    }
+
+    synchronized int getIdLookupCount() {
+        return idLookupCount;
+    }
+
+    private boolean expiresKeys() {
+        return defect == Defect.EXPIRES_KEYS || deletesHistory();
+    }
+
+    private boolean deletesHistory() {
+        return defect == Defect.EXPIRES_HISTORY || defect == Defect.DELETES_RETAINED_HISTORY;
     }
 
     synchronized String getAudit() {
@@ -107,10 +133,18 @@ final class FakeLedger {
         return OperatorApi.JSON.createObjectNode().put("status", status).put("code", code);
     }
 
+    private ObjectNode findTransferById(int id) {
+        idLookupCount++;
+        return deletesHistory() ? null : transfers.get(id);
+    }
+
     private ObjectNode findTransfer(String key) {
+        if (defect == Defect.CANNOT_READ_ARCHIVE && requestedKeys.add(key)) {
+            return createError(424, "archive_unavailable");
+        }
         ObjectNode transfer = expireIfDue(transfersByKey.get(key));
         boolean plainTransfer = transfer != null && transfer.path("op").asText().equals("create_transfer");
-        return defect == Defect.EXPIRES_KEYS && plainTransfer ? null : transfer;
+        return expiresKeys() && plainTransfer ? null : transfer;
     }
 
     private ObjectNode createAccount(JsonNode line) {
@@ -133,6 +167,9 @@ final class FakeLedger {
         Defect activeDefect = ++plainTransferCount == DEFECTIVE_TRANSFER_NUMBER ? defect : Defect.NONE;
         if (activeDefect == Defect.REFUSES_TRANSFER) {
             return createError(429, "overloaded");
+        }
+        if (activeDefect == Defect.CANNOT_READ_ARCHIVE) {
+            return createError(424, "archive_unavailable");
         }
         if (defect == Defect.EVICTS_OLDEST_KEY && plainTransferCount == EVICTING_TRANSFER_NUMBER) {
             transfersByKey.remove(transfers.getFirst().path("key").asText());

@@ -2,6 +2,7 @@ package io.sagaledger.bench.check;
 
 import io.sagaledger.bench.client.ApiRequest.GetAccount;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
+import io.sagaledger.bench.client.ApiRequest.GetTransferById;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.load.WorkerPool;
@@ -44,26 +45,33 @@ public final class FinalCheck {
     }
 
     /**
-     * Looks up the keys, and samples only those that are younger than {@code keyRetention}. {@code lookupListener} also
+     * Looks up each saga by its key or, once that may have expired, by its id if the client has kept it. {@code lookupListener} also
      * gets each result, on the workers' event loops.
      */
-    public void checkKeys(SagaRecords records, Duration keyRetention, BiConsumer<ExpectedSaga, Result> lookupListener)
+    public void checkKeys(
+            SagaRecords records, OperatorApi.Retention retention, BiConsumer<ExpectedSaga, Result> lookupListener)
             throws IOException {
-        long maxKeyAgeMillis = keyRetention.minus(KEY_EXPIRY_MARGIN).toMillis();
         workers.runBulkJobsWithSteps(workerIndex -> (sagaIndex, job) -> {
             ExpectedSaga expected = records.getExpectedSaga(workerIndex, sagaIndex);
             if (expected == null) {
                 return false;
             }
             long lookupMillis = System.currentTimeMillis();
-            boolean keyMayExpire = lookupMillis - expected.earliestSendMillis() > maxKeyAgeMillis;
-            if ((!keyMayExpire && isSampled()) || !checker.applyRecordedSaga(expected)) {
+            Duration age = KEY_EXPIRY_MARGIN.plusMillis(lookupMillis - expected.earliestSendMillis());
+            boolean keyMayExpire = age.compareTo(retention.keyPeriod()) > 0;
+            String transferId =
+                    keyMayExpire && age.compareTo(retention.historyPeriod()) <= 0 ? expected.transferId() : null;
+            boolean retained = !keyMayExpire || transferId != null;
+            if ((retained && isSampled()) || !checker.applyRecordedSaga(expected)) {
                 keyCount.increment();
                 job.submitRequest(
-                        new GetTransfer(
-                                expected.request().payer(), expected.request().key()),
+                        transferId != null
+                                ? new GetTransferById(transferId)
+                                : new GetTransfer(
+                                        expected.request().payer(),
+                                        expected.request().key()),
                         result -> {
-                            if (keyMayExpire && checker.acceptExpiredKey(expected, result)) {
+                            if (!retained && checker.acceptExpiredKey(expected, result)) {
                                 return;
                             }
                             checker.checkSaga(expected, result);

@@ -97,6 +97,14 @@ public sealed interface ApiRequest {
         }
     }
 
+    record GetTransferById(String transferId) implements ApiRequest {
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            encoder.startGet("get_transfer", TRANSFERS_PATH);
+            encoder.setResource(transferId, "");
+        }
+    }
+
     record GetTransfer(long payer, String key) implements ApiRequest {
         @Override
         public long getRoutingAccount() {

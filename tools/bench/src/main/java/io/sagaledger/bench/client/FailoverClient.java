@@ -144,7 +144,7 @@ public final class FailoverClient {
         int status = result.status;
         boolean canRetry = operation.getPinnedSiteIndex() == Operation.ANY_SITE
                 && nowNanos - operation.getScheduledNanos() < operationTimeoutNanos;
-        if (status == Result.OVERLOADED) {
+        if (result.isRefusal()) {
             long delayNanos = operation.onOverloaded(result.code.isEmpty() ? "overloaded" : result.code, nowNanos);
             return canRetry
                     && delayNanos != Operation.NO_RETRY

@@ -20,7 +20,7 @@ public abstract class Operation {
     /** Receives the last attempt's result, which has the status {@link Result#NO_RESPONSE} if it was not answered. */
     protected abstract void onResult(Result result, long nowNanos);
 
-    /** Receives the error code of a 429, and returns the delay in nanoseconds before the next attempt, or {@link #NO_RETRY}. */
+    /** Receives the error code of a 424 or 429, and returns the delay in nanoseconds before the next attempt, or {@link #NO_RETRY}. */
     protected long onOverloaded(String code, long nowNanos) {
         return NO_RETRY;
     }

@@ -10,6 +10,7 @@ public final class Result {
     public static final int OK = 200;
     public static final int NOT_FOUND = 404;
     public static final int CONFLICT = 409;
+    public static final int ARCHIVE_UNAVAILABLE = 424;
     public static final int OVERLOADED = 429;
     public static final int NO_QUORUM = 503;
     public static final int OUTCOME_UNKNOWN = 504;
@@ -49,7 +50,12 @@ public final class Result {
 
     /** Returns true if the cluster refused the request or did not answer it. */
     public boolean isUnavailable() {
-        return status == NO_RESPONSE || status == OVERLOADED || status == NO_QUORUM || status == OUTCOME_UNKNOWN;
+        return isRefusal() || status == NO_RESPONSE || status == NO_QUORUM || status == OUTCOME_UNKNOWN;
+    }
+
+    /** Returns true if a working node refused this attempt, which therefore has no effect. */
+    boolean isRefusal() {
+        return status == OVERLOADED || status == ARCHIVE_UNAVAILABLE;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ public final class OperatorApi implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
 
     public record Credentials(String token, String signingSecret) {}
+
+    public record Retention(Duration keyPeriod, Duration historyPeriod) {}
 
     public record Audit(long issued, long balances, long openHolds, long inFlight) {}
 
@@ -85,9 +88,12 @@ public final class OperatorApi implements AutoCloseable {
         callAnyNode("PUT", "/v1/retention", Map.of("archive_url", url));
     }
 
-    public Duration getKeyRetention() throws IOException, InterruptedException {
-        return Duration.ofHours(
-                callAnyNode("GET", "/v1/retention", null).required("key_hours").asLong());
+    public Retention getRetention() throws IOException, InterruptedException {
+        JsonNode retention = callAnyNode("GET", "/v1/retention", null);
+        JsonNode historyDays = retention.path("history_days");
+        return new Retention(
+                Duration.ofHours(retention.required("key_hours").asLong()),
+                historyDays.isNumber() ? Duration.ofDays(historyDays.asLong()) : ChronoUnit.FOREVER.getDuration());
     }
 
     public Audit getDeepAudit(String currency) throws IOException, InterruptedException {

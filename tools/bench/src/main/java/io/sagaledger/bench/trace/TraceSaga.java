@@ -72,6 +72,6 @@ final class TraceSaga {
     }
 
     ExpectedSaga toExpectedSaga() {
-        return new ExpectedSaga(request, outcome, capturedAmount, creationMillis);
+        return new ExpectedSaga(request, outcome, capturedAmount, creationMillis, transferId);
     }
 }

@@ -6,7 +6,9 @@ import io.sagaledger.bench.check.Outcome;
 import io.sagaledger.bench.check.OutcomeTable;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SagaRegistry {
     private static final int SAGAS_PER_TIMESTAMP = 1024;
+    /** A run that outlasts the key period has too many sagas to keep every id. */
+    private static final int SAGAS_PER_STORED_ID = 256;
 
     private final LongArrayList planningTimesMillis = new LongArrayList();
+    private final Map<Long, String> sampledIdsBySequence = new HashMap<>();
     private final WorkloadConfig config;
     private final int workerIndex;
     private final SagaPlanner planner;
@@ -77,6 +82,9 @@ final class SagaRegistry {
     /** Records the answer to a saga's creation, and passes an open hold to its payee's participant. */
     void recordCreation(SagaPlan plan, Result result) {
         setOutcome(plan, Outcome.fromResult(result));
+        if (plan.sequence() % SAGAS_PER_STORED_ID == 0) {
+            sampledIdsBySequence.put(plan.sequence(), result.transferId);
+        }
         if (result.state == SagaState.HELD && plan.kind() != SagaKind.ABANDONED_HOLD) {
             holdsByParticipant
                     .get(config.getParticipantIndex(plan.request().payee()))
@@ -95,7 +103,11 @@ final class SagaRegistry {
             return null;
         }
         SagaPlan plan = getOwnSaga(sequence);
-        return new ExpectedSaga(plan.request(), getOutcome(plan), plan.capturedAmount(), planningTimesMillis.get((int)
-                (sequence / SAGAS_PER_TIMESTAMP)));
+        return new ExpectedSaga(
+                plan.request(),
+                getOutcome(plan),
+                plan.capturedAmount(),
+                planningTimesMillis.get((int) (sequence / SAGAS_PER_TIMESTAMP)),
+                sampledIdsBySequence.get(sequence));
     }
 }

@@ -23,7 +23,7 @@ class EventFollowerTest {
         lookup.transferId = transferId;
         lookup.state = SagaState.COMPLETED;
 
-        follower.checkDelivered(new ExpectedSaga(null, Outcome.fromResult(lookup), 1, 0), lookup);
+        follower.checkDelivered(new ExpectedSaga(null, Outcome.fromResult(lookup), 1, 0, null), lookup);
 
         assertThat(violationLog.getViolationCount()).isEqualTo(expectedViolationCount);
     }
