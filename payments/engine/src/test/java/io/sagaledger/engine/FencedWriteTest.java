@@ -17,22 +17,31 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.replica.machine.WorkClass;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FencedWriteTest {
     private static final UpdateAccount FREEZE = new UpdateAccount(PAYER, AccountStatus.FROZEN, null);
     private static final UpdateAccount REOPEN = new UpdateAccount(PAYER, AccountStatus.OPEN, null);
 
-    private final TestCluster cluster = new TestCluster();
-    private final Principal bank = cluster.createParticipant("bank", null);
+    private TestCluster cluster;
+    private Principal bank;
 
     @BeforeEach
-    void createAccounts() {
+    void createCluster() {
+        createClusterAtLevel(FeatureLevel.LATEST);
+    }
+
+    private void createClusterAtLevel(int level) {
+        cluster = TestCluster.createAtLevel(level);
+        bank = cluster.createParticipant("bank", null);
         cluster.createAccount(PAYER, "bank", 100);
         cluster.createAccount(PAYEE, null, 0);
     }
@@ -99,14 +108,18 @@ class FencedWriteTest {
                 ErrorCode.IDEMPOTENCY_KEY_REUSED);
     }
 
-    @Test
-    void appliesOnlyRestrictionsWhenTheParticipantsDiskShareIsFull() {
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, true"})
+    void appliesOnlyRestrictionsWhenTheParticipantsDiskShareIsFull(int level, boolean storesKeys) {
+        createClusterAtLevel(level);
         cluster.submitRequest(new SetCapacity(0, new ShardCapacity(1 << 30, 1 << 20, 0, 1_000)));
+        long initialOffset = cluster.getOwner(0).history.getNextOffset();
         Limits limits = new Limits(5, 50);
 
         cluster.submitRequest(bank, fenceWrite(FREEZE, "freeze"));
         cluster.submitRequest(bank, fenceWrite(new UpdateAccount(PAYER, null, limits), "tighten"));
         long historyOffset = cluster.getOwner(0).history.getNextOffset();
+        assertThat(historyOffset != initialOffset).isEqualTo(storesKeys);
 
         assertProblem(cluster.submitRequest(bank, fenceWrite(REOPEN, "reopen")), ErrorCode.CAPACITY_EXCEEDED);
         assertProblem(

@@ -37,12 +37,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ParticipantControlTest {
-    private final TestCluster cluster = new TestCluster();
-    private final Principal north = cluster.createParticipant("north", null);
-    private final Principal south = cluster.createParticipant("south", null);
+    private TestCluster cluster;
+    private Principal north;
+    private Principal south;
 
     @BeforeEach
-    void createAccounts() {
+    void createCluster() {
+        createClusterAtLevel(FeatureLevel.LATEST);
+    }
+
+    private void createClusterAtLevel(int level) {
+        cluster = TestCluster.createAtLevel(level);
+        north = cluster.createParticipant("north", null);
+        south = cluster.createParticipant("south", null);
         cluster.createAccount(PAYER, "north", 1_000);
         cluster.createAccount(PAYEE, "south", 0);
     }
@@ -107,8 +114,10 @@ class ParticipantControlTest {
         cluster.assertBalances(PAYER, 1_000, 0);
     }
 
-    @Test
-    void failsAGroupWhoseCreditASuspendedBankApproves() {
+    @ParameterizedTest
+    @CsvSource({"3, PAYEE_SUSPENDED", "4, GROUP_FAILED"})
+    void failsAGroupWhoseCreditASuspendedBankApproves(int level, Reason expectedLegReason) {
+        createClusterAtLevel(level);
         setCreditApprovalUrl("south");
         List<GroupLeg> legs = List.of(
                 new GroupLeg(0, PAYER, PAYEE, 10, "EUR", north.participantId()),
@@ -119,7 +128,7 @@ class ParticipantControlTest {
         approveCredit(requests.getFirst().id());
         setStatus("south", ParticipantStatus.SUSPENDED);
 
-        assertThat(approveCredit(requests.getLast().id()).reason()).isEqualTo(Reason.GROUP_FAILED);
+        assertThat(approveCredit(requests.getLast().id()).reason()).isEqualTo(expectedLegReason);
         var group = (Response.GroupStatus) cluster.submitRequest(
                 new GetTransferGroup(firstLeg.attributes().group().groupId(), true, true));
         assertThat(group.reason()).isEqualTo(Reason.PAYEE_SUSPENDED);

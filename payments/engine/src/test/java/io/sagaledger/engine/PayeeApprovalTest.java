@@ -160,6 +160,18 @@ class PayeeApprovalTest {
     }
 
     @Test
+    void asksThePayeeIfAFreezeIsLiftedDuringTheFirstCreditRequest() {
+        TransferId id = startTransferWithReplyInChannel();
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.FROZEN, null));
+        assertThat(cluster.getTransfer(id).state()).isEqualTo(TransferState.CREDITING);
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.OPEN, null));
+        cluster.deliverAllMessages();
+
+        assertThat(cluster.getTransfer(id).state()).isEqualTo(TransferState.APPROVING);
+        assertThat(cluster.runSaga(createVerdict(id, true, 1)).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
     void asksForTheOperatorsRefundFromAFrozenAccountAndFreesADeclinedAmount() {
         Response.Transfer original = cluster.runSaga(createVerdict(startTransfer("key"), true, 1));
         setUrls("sender", null, URL);
