@@ -14,7 +14,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class LocalFilesTest {
     private static final Path MAPPINGS_FILE = Path.of("/proc/self/smaps");
@@ -76,19 +79,33 @@ class LocalFilesTest {
     }
 
     @Test
-    void leavesNoDirtyPageAfterWritingWitnessMarkToDisk() throws IOException {
-        assumeTrue(canObserveSync(), "needs a temporary directory on a disk, under Linux");
-        Witness witness = MappedWitness.open(directory, "test", 0);
+    void leavesNoDirtyPageAfterWritingWitnessMarkToDisk(
+            @TempDir(factory = BuildDirectoryFactory.class) Path diskDirectory) throws IOException {
+        boolean observable = canObserveSync(diskDirectory);
+        String message = "needs Linux, and directory=%s on a disk".formatted(diskDirectory);
+        assumeTrue(observable || System.getenv("CI") != null, message);
+        assertThat(observable).as(message).isTrue();
+        Witness witness = MappedWitness.open(diskDirectory, "test", 0);
         Witness.Mark mark = new Witness.Mark(5, 10);
 
         witness.writeMark(mark);
 
-        assertThat(hasDirtyPage(MappedWitness.getPath(directory, "test", 0))).isFalse();
+        assertThat(hasDirtyPage(MappedWitness.getPath(diskDirectory, "test", 0)))
+                .isFalse();
         assertThat(witness.readMark()).isEqualTo(mark);
     }
 
+    /** The default temporary directory is often on tmpfs. */
+    static final class BuildDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(Path.of("target").toAbsolutePath(), "junit");
+        }
+    }
+
     /** Returns false on tmpfs, whose pages stay dirty after a sync. */
-    private boolean canObserveSync() throws IOException {
+    private static boolean canObserveSync(Path directory) throws IOException {
         Path file = Files.write(directory.resolve("control"), new byte[1]);
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 Arena arena = Arena.ofConfined()) {
