@@ -124,7 +124,7 @@ class RereplicationScenarioTest {
 
     /** The reboot comes before the replacement announces its incarnation, during the announcement, or while it copies the log. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 100, 150, 200, 250, 300, 350, 400, 500})
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350, 400, 500})
     void resumesAfterRebootDuringRereplicationWithOneSiteAway(int rebootDelayMillis) {
         try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
             List<Long> accounts =

@@ -30,8 +30,9 @@ final class ShareController {
         long cpuDelayNanos = load.computeCpuDelayNanos();
         boolean overloaded =
                 overloadLimit.recordDelay(delayNanos, computeBurstSeconds(load, delayNanos), elapsedSeconds);
-        boolean dominated = dominanceLimit.recordDelay(
-                load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
+        // The backlog of a takeover ends by itself, and a participant whose rate has not risen did not cause it.
+        boolean mayFlood = load.hasDominantParticipant() && !(load.isSettling() && load.isRateSteady());
+        boolean dominated = dominanceLimit.recordDelay(mayFlood ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
         if (isLimited() && load.isAnyParticipantThrottled()) {
             overloaded |= overloadLimitLower;
             dominated |= !overloadLimitLower;

@@ -2,6 +2,7 @@ package io.sagaledger.server.admission;
 
 import static io.sagaledger.server.admission.ClusterModel.CAPACITY_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.gateway.operation.ParticipantQueue.Source;
@@ -172,13 +173,117 @@ class AdmissionControllerTest {
         flood.workClass = workClass;
         flood.source = source;
         flood.nodeCount = nodeCount;
-        cluster.runForSeconds(6);
+        cluster.runForSeconds(2);
+        assertThat(cluster.servedCount).isGreaterThan(0.8 * 2 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(4);
+        assertThat(cluster.servedCount).isGreaterThan(0.7 * 4 * CAPACITY_PER_SECOND);
+        assertThat(cluster.maxDelayMillis).isLessThan(50);
         cluster.runForSeconds(30);
 
         assertUnthrottled(others);
         assertThat(flood.refusedCount > 0).isEqualTo(refused);
         assertThat(cluster.servedCount).isGreaterThan(0.7 * 30 * CAPACITY_PER_SECOND);
         assertThat(cluster.maxDelayMillis).isLessThan(50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F112", withExceptions = MultipleFailuresError.class)
+    void givesAFloodTheSpareCapacityWithoutThrottlingOthers() {
+        List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        Client flood = cluster.addClient(2 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(20);
+        double initialServedCount = cluster.servedCount;
+        cluster.runForSeconds(30);
+
+        assertUnthrottled(others);
+        assertThat(flood.refusedCount).isPositive();
+        assertThat(cluster.maxDelayMillis).isLessThan(50);
+        assertAll(
+                () -> assertThat(initialServedCount).isGreaterThan(0.9 * 20 * CAPACITY_PER_SECOND),
+                () -> assertThat(cluster.servedCount).isGreaterThan(0.9 * 30 * CAPACITY_PER_SECOND));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NEW_WRITE,0", "NEW_WRITE,4", "DECISION,4"})
+    void refusesOnlyTheFloodingBankForLongerThanTheRateAverage(WorkClass workClass, int nodeOfSmallBank) {
+        List<Client> others = List.of(addClientAt(nodeOfSmallBank, 50), addClientAt(1, CAPACITY_PER_SECOND / 5));
+        cluster.runForSeconds(10);
+        Client flood = addClientAt(0, 3 * CAPACITY_PER_SECOND);
+        flood.workClass = workClass;
+        cluster.runForSeconds(5);
+        cluster.runForSeconds(120);
+
+        assertUnthrottled(others);
+        assertThat(cluster.maxDelayMillis).isLessThan(60);
+        assertThat(flood.admittedCount / 125).isGreaterThan(CAPACITY_PER_SECOND / 2);
+    }
+
+    @Test
+    void admitsTheUsualDecisionsOfABankThatFloodsWithTransfers() {
+        addClientAt(1, CAPACITY_PER_SECOND / 5);
+        Client decisions = addClientAt(0, CAPACITY_PER_SECOND / 10);
+        decisions.workClass = WorkClass.DECISION;
+        cluster.runForSeconds(120);
+        Client transfers = addClientAt(0, 3 * CAPACITY_PER_SECOND);
+        transfers.principal = decisions.principal;
+        cluster.runForSeconds(20);
+
+        assertThat(transfers.refusedCount).isPositive();
+        assertThat(decisions.refusedCount).isZero();
+    }
+
+    @Test
+    void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
+        Client small = addClientAt(4, CAPACITY_PER_SECOND / 20);
+        List<Client> large = List.of(
+                addClientAt(0, CAPACITY_PER_SECOND),
+                addClientAt(1, 3 * CAPACITY_PER_SECOND / 2),
+                addClientAt(2, CAPACITY_PER_SECOND));
+        cluster.runForSeconds(40);
+        large.forEach(client -> client.admittedCount = 0);
+        cluster.runForSeconds(10);
+
+        assertThat(small.refusedCount).isZero();
+        for (Client client : large) {
+            assertThat(client.admittedCount / 10.0)
+                    .isCloseTo((CAPACITY_PER_SECOND - small.ratePerSecond) / 3.0, within(CAPACITY_PER_SECOND / 40.0));
+        }
+    }
+
+    @Test
+    void refusesNothingOfASteadyLargeBankDuringTheBacklogOfATakeover() {
+        addClientAt(4, CAPACITY_PER_SECOND / 100);
+        Client large = addClientAt(0, CAPACITY_PER_SECOND * 2 / 5);
+        cluster.runForSeconds(120);
+        cluster.settling = true;
+        cluster.backlog += 1.5 * CAPACITY_PER_SECOND;
+        cluster.runForSeconds(10);
+
+        assertThat(large.refusedCount).isZero();
+    }
+
+    @Test
+    void limitsAFloodThatStartsDuringATakeover() {
+        List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        cluster.runForSeconds(120);
+        cluster.settling = true;
+        addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(2);
+        cluster.runForSeconds(120);
+
+        assertUnthrottled(others);
+        assertThat(cluster.maxDelayMillis).isLessThan(50);
+    }
+
+    @Test
+    void refusesNothingOfABurstOfTheOnlyActiveBank() {
+        Client only = addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        only.source = Source.STREAM;
+        cluster.runForSeconds(1);
+        only.ratePerSecond = 0;
+        cluster.runForSeconds(5);
+
+        assertThat(only.refusedCount).isZero();
     }
 
     @ParameterizedTest
@@ -367,6 +472,15 @@ class AdmissionControllerTest {
         assertThat(small.refusedCount).isZero();
         long refusalCount = countRefusals(others);
         assertAll(() -> assertThat(refusalCount).isZero());
+    }
+
+    /** Adds a client whose single requests are refused instead of delayed. */
+    private Client addClientAt(int node, int ratePerSecond) {
+        Client client = cluster.addClient(ratePerSecond);
+        client.source = Source.SINGLE_REQUEST;
+        client.firstNode = node;
+        client.nodeCount = 1;
+        return client;
     }
 
     private List<Client> addClients(int count, int totalRatePerSecond) {

@@ -62,21 +62,22 @@ final class ClusterModel {
     private double utilization;
     private int step;
 
-    /** Offers the same rate at each of the first {@code nodeCount} nodes, and offers delayed writes again. */
+    /** Offers the same rate at {@code nodeCount} nodes from {@code firstNode}, and offers delayed writes again. */
     final class Client {
         int ratePerSecond;
+        int firstNode;
         int nodeCount = liveNodeCount;
         Source source = Source.STREAM;
         WorkClass workClass = WorkClass.NEW_WRITE;
+        Principal principal = new Principal(clients.size() + 1, 1);
         long admittedCount;
         long delayedCount;
         long refusedCount;
         private final long[] unsentCounts = new long[NodeIds.SITE_COUNT];
-        private final Principal principal = new Principal(clients.size() + 1, 1);
 
         private long offerWrites() {
             long previousCount = admittedCount;
-            for (int node = 0; node < nodeCount; node++) {
+            for (int node = firstNode; node < firstNode + nodeCount; node++) {
                 unsentCounts[node] += (long)
                         (ratePerSecond * 2 * random.nextDouble() / STEPS_PER_SECOND / nodeCount + random.nextDouble());
                 ParticipantQueue queue = queues.get(node).getQueue(principal);
