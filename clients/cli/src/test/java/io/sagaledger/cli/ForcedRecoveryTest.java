@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.devcluster.ClusterFaults;
@@ -10,6 +11,7 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +69,7 @@ class ForcedRecoveryTest {
         faults.killNodes(List.of("s2", "s3"));
         faults.wipeNodes(List.of("s3"));
         faults.restartNodes(List.of("s3", "s4", "s5"));
-        waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
+        waitUntilBlocked("s3n1");
         String report = CommandOutput.captureOutput(
                 0, "cluster", "force-recovery", "--accept-data-loss", "--cluster=" + cluster.getDirectory());
         String newToken = createParticipant("s3", "new").get("token").asText();
@@ -136,7 +138,7 @@ class ForcedRecoveryTest {
         faults.killNodes(List.of("s1", "s2", "s3"));
         faults.wipeNodes(List.of("s3"));
         faults.restartNodes(List.of("s3"));
-        waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
+        waitUntilBlocked("s3n1");
 
         var command = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -216,6 +218,15 @@ class ForcedRecoveryTest {
             return entries.filter(entry -> entry.getFileName().toString().startsWith("set-aside-"))
                     .toList();
         }
+    }
+
+    /** A node can log its blocked recovery before its API listens. */
+    private void waitUntilBlocked(String node) throws Exception {
+        waitUntil(() -> Files.readString(cluster.getLogFile(node)).contains("[0, 1, 2, 3, 4] is blocked"));
+        URL healthUrl = getNode(node).url().resolve("/healthz").toURL();
+        await().forever()
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> healthUrl.openStream().close());
     }
 
     private ApiCaller createCaller(String site) throws IOException {

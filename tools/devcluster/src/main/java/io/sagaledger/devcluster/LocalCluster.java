@@ -265,8 +265,13 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Stops every process and keeps the data. */
+    /** Stops every process, and keeps the data and the port range. */
     public synchronized void stopProcesses() throws IOException, InterruptedException {
+        PortRanges.retainRange(options.getProxyPort(), directory);
+        killProcesses();
+    }
+
+    private void killProcesses() throws IOException, InterruptedException {
         JavaProcesses.killProcesses(readClusterFile().getAllNodes().stream()
                 .flatMap(node -> Stream.ofNullable(processes.findProcess(node.id(), node.pid())))
                 .toList());
@@ -287,7 +292,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         closed = true;
         try {
-            stopProcesses();
+            killProcesses();
             deleteWitnessFiles(readClusterFile().getAllNodes());
             FileTrees.deleteTree(directory);
         } catch (IOException exception) {

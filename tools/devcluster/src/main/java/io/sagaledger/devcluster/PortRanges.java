@@ -3,6 +3,8 @@ package io.sagaledger.devcluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,11 +20,26 @@ final class PortRanges {
     /** Returns the first of {@code size - 1} free ports. */
     static synchronized int reserveRange(int size) throws IOException {
         for (int firstPort = FIRST_PORT; firstPort + size <= FIRST_EPHEMERAL_PORT; firstPort += size) {
-            if (tryReserve(firstPort, firstPort + size - 1)) {
+            if (!ClusterOptions.existsIn(getOwnerLink(firstPort)) && tryReserve(firstPort, firstPort + size - 1)) {
                 return firstPort;
             }
         }
         throw new IOException("no range of %d free ports after %d reservations".formatted(size, MARKERS.size()));
+    }
+
+    /** Keeps {@link #reserveRange} from returning {@code firstPort} while {@code clusterDirectory} has a cluster, even a stopped one. */
+    static void retainRange(int firstPort, Path clusterDirectory) {
+        try {
+            Files.deleteIfExists(getOwnerLink(firstPort));
+            Files.createSymbolicLink(getOwnerLink(firstPort), clusterDirectory);
+        } catch (IOException _) {
+            // Another user owns the link, or its directory is read-only. The next start reports a port that was taken
+            // meanwhile.
+        }
+    }
+
+    private static Path getOwnerLink(int firstPort) {
+        return Path.of(System.getProperty("java.io.tmpdir"), "sagaledger-ports-" + firstPort);
     }
 
     static void checkFree(int port) throws IOException {

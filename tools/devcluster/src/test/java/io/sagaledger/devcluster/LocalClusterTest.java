@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 /** The bookkeeping of a local cluster. No test starts a process. */
 class LocalClusterTest {
@@ -44,5 +45,19 @@ class LocalClusterTest {
                     .hasMessageContaining("port=%d is in use", port);
             assertThat(ClusterFile.readFrom(directory).getLinkProxyPid()).isZero();
         }
+    }
+
+    @Test
+    @SetSystemProperty(key = "java.io.tmpdir", value = "target")
+    void assignsNoPortOfAStoppedCluster() throws Exception {
+        // Ranges are assigned in ascending order, and this process has no marker above its latest one.
+        var options = new ClusterOptions(1, 5, NetworkProfile.WAN);
+        int stoppedPort = options.assignPorts().basePort() + 200;
+        options.withBasePort(stoppedPort).writeTo(directory);
+        Files.writeString(directory.resolve("cluster.json"), "{\"nodes\": []}");
+
+        LocalCluster.open(directory).stopProcesses();
+
+        assertThat(options.assignPorts().basePort()).isNotEqualTo(stoppedPort);
     }
 }

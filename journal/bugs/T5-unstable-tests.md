@@ -1,0 +1,10 @@
+# T5: Tests that failed only sometimes
+
+Found by the developers, in runs of the suite.
+
+| Test | Cause | Evidence and change |
+|---|---|---|
+| `ContinuousBackupTest.restoresToTimeWithinTheOutage` | [K28](K28-archive-queue-reported-as-outage.md), which was fixed just after the failure. The test retries thousands of archived keys at once, and a read that queued for 10 s got 424. | On four cores beside eight busy loops, it failed with the same message without K28's fix, and passed with it, in one run each. The test is unchanged. |
+| `BandwidthScenarioTest` | The timeout of queued writes, [fixed earlier](../columnar-entries.md) but run with one seed | Seeds 1 to 8 pass, and its expected failure fails in all. A seed is deterministic, so the suite keeps one. |
+| `--base-port 0` | A range was reserved only while its command or its nodes ran, and the lowest free one is assigned first. A cluster that started after another's `dev down` therefore took its ports, and the next `dev up` of that one failed. `DistributionIT` has such an interval. | Stopping a cluster leaves a link to its directory in the temporary directory, and its range is skipped while the link leads to a cluster. `LocalClusterTest.assignsNoPortOfAStoppedCluster` failed without that. A cluster with an explicit `--base-port` can still take any port. |
+| `ForcedRecoveryTest` | It could call a node that had logged its blocked recovery and did not listen yet. It never failed. | It waits for `/healthz`. |
