@@ -34,7 +34,14 @@ its expiry and widens searches. For the last deleted one, it made an idle period
 It takes a segment whose next record with a time follows the idle period, and a restart or a snapshot.
 
 Only a release that has corrected the times writes a checkpoint of level 4, so `Checkpoint.readCorrectedHistory` leaves such a checkpoint as it is. That also ends the reads at startup.
-Before level 4 the correction stays, and a time that it has raised remains: a deleted segment with a wrong time cannot be told from one before an idle period, and trusting it could refund a transfer twice.
+
+The 404 is fixed at every level. A refund total enters the history a minute or more after the credit, so `RefundQueries` needs only the records after the credit's millisecond, and a raised time never
+exceeds that of the first retained record.
+
+The false `truncated` remains before level 4, and no rule on the stored data removes it. Take a last deleted segment with time t, and a first retained record at r > t. Either nothing happened between
+t and r, or 0.3.0 dated a snapshot at t and deleted records up to r. Both leave the same files, and trusting t in the second case makes an export omit rows silently. Peers are no proof either, because snapshots copy
+the wrong time. A segment that is still retained at the upgrade is unaffected, because its raised time also delays its deletion. A marker for "corrected" would help only clusters that stay unfinalized
+for longer than `history_days`, and is what level 4 already is.
 
 ## Rejected
 
@@ -45,7 +52,8 @@ snapshot from one with a wrong time adds a second one after it.
 
 `SnapshotRetentionScenarioTest` simulates the absence and the return. It needs production file sizes: with the simulator's files of 4 KiB and
 seals every second, it passed without the fix. `SegmentTimeTest` and `RestoredHistoryTest` start from wrong stored times and from an owner that
-has deleted too much. `SegmentTimeTest.keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriod` covers the time that is too late, at the storage interface.
+has deleted too much. `SegmentTimeTest.keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriod` covers the time that is too late, at the storage interface, and its variant `BeforeLevel4` is expected to fail.
+`RefundTotalTest.reportsTheTotalOfATransferWhoseCreditIsAmongTheFirstRetainedRecords` covers the 404.
 
 On real processes, 0.3.0 ran the absence with `key_hours` 72 and so stored the wrong time. After an upgrade, `key_hours` 24 and `history_days` 2 left 200 of 200
 recent transfers readable at every site, and their retries returned them. Without the upgrade, none was left.

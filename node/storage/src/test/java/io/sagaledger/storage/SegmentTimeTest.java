@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Starts from the files of release 0.3.0, in which the time of a segment can precede that of its records. */
 class SegmentTimeTest {
@@ -66,6 +69,20 @@ class SegmentTimeTest {
     @ValueSource(booleans = {false, true})
     void keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriod(boolean installsSnapshot) throws IOException {
         shard.replicas.forEach(replica -> replica.featureLevel = FeatureLevel.LEVEL_4);
+
+        assertThat(isRetainedAfterIdlePeriod(installsSnapshot)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "F1", withExceptions = MultipleFailuresError.class)
+    void keepsTheTimeOfADeletedSegmentThatPrecedesAnIdlePeriodBeforeLevel4() throws IOException {
+        boolean retained = isRetainedAfterIdlePeriod(false);
+
+        assertAll(() -> assertThat(retained).isTrue());
+    }
+
+    /** Returns whether the segment times prove that all deleted records precede the end of the idle period. */
+    private boolean isRetainedAfterIdlePeriod(boolean installsSnapshot) throws IOException {
         shard.runSeconds(1, 108 - FIRST_RECENT_ENTRY);
         shard.timeMillis += 1_000L * ABSENCE_SECONDS;
         long idleMillis = shard.timeMillis;
@@ -87,9 +104,7 @@ class SegmentTimeTest {
         long firstOffset =
                 replica.readHistory(reader -> reader.getFirstOffset()).orElseThrow();
         assertThat(firstOffset).isGreaterThan(replica.offsets.get(100));
-        assertThat(replica.readHistory(reader -> reader.findMinOffset(idleMillis)))
-                .as("offset before which all records precede the idle period's end")
-                .contains(firstOffset);
+        return replica.readHistory(reader -> reader.findMinOffset(idleMillis)).orElseThrow() == firstOffset;
     }
 
     /** After 1 s the segment is local, and after 10 s only the archive has it. */

@@ -170,4 +170,16 @@ class RefundTotalTest {
     private String createKey() {
         return "key" + ++keyCount;
     }
+
+    @Test
+    void reportsTheTotalOfATransferWhoseCreditIsAmongTheFirstRetainedRecords() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        pay();
+        cluster.getOwner(1).history.dropAllRecords();
+        cluster.advanceTime(IDLE_MILLIS);
+
+        Response.Transfer payment = pay();
+
+        assertThat(cluster.readRefundTotal(payment)).isInstanceOf(Response.RefundTotal.class);
+    }
 }

@@ -71,9 +71,9 @@ final class RefundQueries {
             if (stored != null) {
                 return createTotal(stored, version);
             }
-            // A total follows the original's credit in this shard's history, and the operator may have had both
-            // deleted.
-            boolean complete = TimeSearch.isRetainedFrom(history, creditedAtMillis);
+            // A total is written after its counter was idle, and so is later than the credit. Retention may have
+            // deleted it.
+            boolean complete = TimeSearch.isRetainedFrom(history, creditedAtMillis + 1);
             return new ApplyResult.Ready(
                     complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
         });
