@@ -22,6 +22,7 @@ import io.sagaledger.server.backup.ClusterRestorer;
 import io.sagaledger.server.config.ApprovalHosts;
 import io.sagaledger.server.config.ConfigLoader;
 import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.storage.file.OwnerOnly;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -392,6 +393,8 @@ class BackupTest {
             try {
                 waitUntil(() -> acknowledged.size() >= TRANSFERS_BEFORE_BACKUP);
                 acknowledgedBeforeBackup = List.copyOf(acknowledged);
+                // The output is the root of a new volume.
+                Files.createDirectories(backupDirectory.resolve("lost+found"), OwnerOnly.DIRECTORY);
                 assertThat(Main.executeCommand(
                                 "backup", "--cluster=" + cluster.getDirectory(), "--output=" + backupDirectory))
                         .isZero();

@@ -58,7 +58,8 @@ public final class NodeStorage implements Closeable {
     private static final String REMOVED_PREFIX = "removed-";
     private static final Pattern REMOVED_DIRECTORY =
             Pattern.compile(REMOVED_PREFIX + SHARD_PREFIX + "([0-9]{1,9})-([0-9]{1,18})-[0-9]+");
-    private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY = Set.of(LocalFileSystem.LOCK_FILE, "lost+found");
+    private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY =
+            Set.of(LocalFileSystem.LOCK_FILE, LocalFileSystem.LOST_AND_FOUND);
     private static final long STORE_TIMER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final StorageConfig config;

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,10 +51,8 @@ public final class BackupCommand implements Callable<Integer> {
 
     private void createOutputDirectory() throws IOException {
         LocalFileSystem.createDirectoriesDurably(outputDirectory.toAbsolutePath());
-        try (Stream<Path> entries = Files.list(outputDirectory)) {
-            if (entries.findAny().isPresent()) {
-                throw new IllegalArgumentException("--output=%s is not empty".formatted(outputDirectory));
-            }
+        if (!LocalFileSystem.isEmptyDirectory(outputDirectory)) {
+            throw new IllegalArgumentException("--output=%s is not empty".formatted(outputDirectory));
         }
         // A backup contains the participants' signing secrets.
         Files.setPosixFilePermissions(outputDirectory, OwnerOnly.DIRECTORY.value());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.OwnerOnly;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.IOException;
@@ -136,13 +137,9 @@ public final class ClusterDirectory {
     }
 
     private static void checkEmpty(Path dataDirectory) throws IOException {
-        if (Files.exists(dataDirectory)) {
-            try (Stream<Path> entries = Files.list(dataDirectory)) {
-                if (entries.findAny().isPresent()) {
-                    throw new ConfigException(
-                            "%s is not empty; a new machine must start without data".formatted(dataDirectory));
-                }
-            }
+        if (Files.exists(dataDirectory) && !LocalFileSystem.isEmptyDirectory(dataDirectory)) {
+            throw new ConfigException(
+                    "%s is not empty; a new machine must start without data".formatted(dataDirectory));
         }
     }
 

@@ -23,6 +23,9 @@ public final class LocalFileSystem implements StorageFileSystem {
     /** The name of the file that {@link #lockRoot} creates. */
     public static final String LOCK_FILE = "lock";
 
+    /** The directory that mkfs creates in the root of a volume. */
+    public static final String LOST_AND_FOUND = "lost+found";
+
     /** Closing any descriptor of a file releases the process's POSIX lock, so a locked file must not be opened again. */
     private static final Set<Path> LOCKED_ROOTS = new HashSet<>();
 
@@ -42,6 +45,13 @@ public final class LocalFileSystem implements StorageFileSystem {
             createDirectoriesDurably(parent);
             Files.createDirectories(directory, attributes);
             syncEntries(parent);
+        }
+    }
+
+    /** Returns whether {@code directory} has no entry other than the one that a new volume has. */
+    public static boolean isEmptyDirectory(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.allMatch(entry -> entry.endsWith(LOST_AND_FOUND));
         }
     }
 
