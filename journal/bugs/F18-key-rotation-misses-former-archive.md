@@ -28,6 +28,19 @@ Only a map in the node's memory recorded that it had left A. Without it, the upl
 The uploader now compares two durable values: the shard's replicated catalog, and the catalog in the newest base. A base is due if the former has an archive that the latter lacks, or
 later history in one. The map is gone. A shard with a former archive reads one more checkpoint footer at each listing of its chain. No format changes.
 
-The command still sees only the archive, so it cannot know of B between the return and the new base. That takes seconds, unless more than 512 MiB of a shard's history must be uploaded first.
-
 The test is `ShardUploaderTest.uploadsOneBaseAfterEachUseOfAnotherArchive`.
+
+## Third attempt
+
+The new base can take long: it waits for all but 512 MiB of the history, and for the node's other bases. With the bases held back on a real cluster, `archive reencrypt` exited with 0 after the return, and did not name B.
+
+Every replica of a shard with a former archive now writes its catalog to `<cluster id>/catalogs/<shard>`, right after its node's marker and so within about a second of the change. The command also checks that
+copy if it is newer than the base's. Older releases ignore the object. It costs each replica one read, and at most one write, per start and per change of the former archives' extent.
+
+The tests are `ArchiveSelectionTest.namesTheArchiveInBetweenWithinASecondOfTheReturnWithoutAnUploader` and `ContinuousBackupTest.requiresOldKeysForAnArchiveThatWasUsedAfterTheNewestBase`.
+
+## What remains
+
+Until a node has written to A after the return, A has the same bytes as the archive of a cluster that stopped when it left A. The command must succeed for that one, as it must for a copy and for a former archive. So
+no command that sees only A is right in both cases. Writing to A at the departure does not end this, because an outage of A is the usual reason to leave.
+`ContinuousBackupTest.requiresOldKeysAlthoughNoNodeHasReachedTheArchiveSinceTheReturn` is expected to fail.

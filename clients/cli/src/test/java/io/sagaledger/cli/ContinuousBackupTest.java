@@ -2,8 +2,11 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.cli.backup.RestoreCommand;
@@ -17,6 +20,9 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.server.backup.continuous.ArchiveReencryption;
 import io.sagaledger.server.backup.continuous.ArchivedCut;
+import io.sagaledger.storage.archive.CatalogCopy;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveLocation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -48,6 +54,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import picocli.CommandLine;
 
 /** Loses a site and then the archive for a while, both under load, loses the whole cluster, and restores from the archive alone. */
@@ -298,20 +306,29 @@ class ContinuousBackupTest {
 
     @Test
     void namesDamagedHistoryWithUnexpiredKeys(@TempDir Path directory) throws Exception {
-        Path object = objectsOfSource.stream()
-                .filter(path -> path.toString().endsWith(".pages"))
-                .sorted()
-                .findFirst()
-                .orElseThrow();
+        // One object alone can be an upload that was never logged, or have pages that a base includes.
+        Map<Path, byte[]> contentsByObject = new TreeMap<>();
+        for (Path object : objectsOfSource) {
+            if (object.toString().endsWith(".pages")) {
+                contentsByObject.put(object, Files.readAllBytes(object));
+            }
+        }
         RestoreCommand restore = CommandLine.populateCommand(
                 new RestoreCommand(),
                 archive.getRestoreOptions("--directory=" + directory).toArray(String[]::new));
-        byte[] content = Files.readAllBytes(object);
-        Files.write(object, Arrays.copyOf(content, content.length / 2));
         try {
-            assertThatThrownBy(restore::call).hasMessageContaining(object.getFileName() + " is damaged");
+            for (Map.Entry<Path, byte[]> object : contentsByObject.entrySet()) {
+                Files.write(object.getKey(), Arrays.copyOf(object.getValue(), object.getValue().length / 2));
+            }
+            assertThatThrownBy(restore::call)
+                    .message()
+                    .containsAnyOf(contentsByObject.keySet().stream()
+                            .map(object -> object.getFileName() + " is damaged")
+                            .toArray(String[]::new));
         } finally {
-            Files.write(object, content);
+            for (Map.Entry<Path, byte[]> object : contentsByObject.entrySet()) {
+                Files.write(object.getKey(), object.getValue());
+            }
         }
         assertThat(directory).isEmptyDirectory();
     }
@@ -344,6 +361,8 @@ class ContinuousBackupTest {
         copyFormerHistory(copy);
         Path foreignFile =
                 Files.writeString(Files.createDirectory(copy.resolve("full")).resolve("manifest.json"), "{}");
+        Path numericFile = Files.writeString(
+                Files.createDirectories(copy.resolve("inventory/nodes")).resolve("12"), "rack");
         String newKey = KeyRing.generateKeyLine();
         Path keyFile = Files.writeString(directory.resolve("keys"), newKey + archive.readKeys() + "none\n");
 
@@ -351,7 +370,9 @@ class ContinuousBackupTest {
                 .isZero();
 
         assertThat(foreignFile).hasBinaryContent("{}".getBytes(StandardCharsets.UTF_8));
+        assertThat(numericFile).hasBinaryContent("rack".getBytes(StandardCharsets.UTF_8));
         Files.writeString(keyFile, newKey);
+        new ArchiveReencryption("file://" + copy, keyFile).reencryptObjects(_ -> {});
         assertThat(Main.executeCommand("archive", "status", "--archive=file://" + copy, "--key-file=" + keyFile))
                 .isZero();
     }
@@ -377,6 +398,42 @@ class ContinuousBackupTest {
         } finally {
             archive.setAvailable(true);
         }
+    }
+
+    @Test
+    void requiresOldKeysForAnArchiveThatWasUsedAfterTheNewestBase(@TempDir Path directory) throws Exception {
+        assertThat(reencryptAfterReturn(directory, true))
+                .hasMessageContainingAll(
+                        "keep the old keys", directory.resolve("between").toString());
+    }
+
+    @Test
+    @ExpectedToFail(value = "F18", withExceptions = MultipleFailuresError.class)
+    void requiresOldKeysAlthoughNoNodeHasReachedTheArchiveSinceTheReturn(@TempDir Path directory) throws Exception {
+        Throwable error = reencryptAfterReturn(directory, false);
+
+        assertAll(() -> assertThat(error).hasMessageContaining("keep the old keys"));
+    }
+
+    /** Returns the error of a rotation, or null, while an archive that no base names has history under another key. */
+    private Throwable reencryptAfterReturn(Path directory, boolean nodesReachArchive) throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        FileTrees.copyTree(archive.getObjectDirectory().resolve("backup"), copy.resolve("backup"));
+        copyFormerHistory(copy);
+        Path keyFile = Files.writeString(directory.resolve("keys"), archive.readKeys() + "none\n");
+        String betweenUrl = "file://" + directory.resolve("between");
+        try (ObjectStore store = EncryptedObjectStore.open("file://" + copy, keyFile);
+                ObjectStore between = ObjectStore.open(betweenUrl)) {
+            String clusterId = ArchivedCut.findCut(store, null, null).getClusterId();
+            between.putObject(clusterId + "/history/0/000000000099999-99998-0-1-1.pages", new byte[1]);
+            if (nodesReachArchive) {
+                List<ArchiveLocation> locations = List.of(new ArchiveLocation(betweenUrl, clusterId));
+                new CatalogCopy(store, clusterId, 0)
+                        .writeCatalog(new ArchiveCatalog(
+                                Integer.MAX_VALUE, ArchiveCatalog.EMPTY.bounds(), locations, List.of(), 0, null));
+            }
+        }
+        return catchThrowable(() -> new ArchiveReencryption("file://" + copy, keyFile).reencryptObjects(_ -> {}));
     }
 
     /** Retires the former archive, whose history {@code archive reencrypt} would otherwise report. */

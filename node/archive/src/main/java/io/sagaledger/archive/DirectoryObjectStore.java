@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -134,11 +135,12 @@ final class DirectoryObjectStore implements ObjectStore {
     @Override
     public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
         List<ObjectSummary> objects = new ArrayList<>();
-        collectObjects(prefix, afterKey, limit, objects);
+        collectObjects(prefix, afterKey, limit, prefix.isEmpty(), objects);
         return objects;
     }
 
-    private void collectObjects(String prefix, String afterKey, int limit, List<ObjectSummary> objects)
+    private void collectObjects(
+            String prefix, String afterKey, int limit, boolean skipsDeniedDirectories, List<ObjectSummary> objects)
             throws IOException {
         for (String key : listChildren(prefix.substring(0, prefix.lastIndexOf('/') + 1))) {
             if (objects.size() >= limit || !key.startsWith(prefix)) {
@@ -146,7 +148,13 @@ final class DirectoryObjectStore implements ObjectStore {
             }
             if (key.endsWith("/")) {
                 if (key.compareTo(afterKey) > 0 || afterKey.startsWith(key)) {
-                    collectObjects(key, afterKey, limit, objects);
+                    try {
+                        collectObjects(key, afterKey, limit, skipsDeniedDirectories, objects);
+                    } catch (AccessDeniedException error) {
+                        if (!skipsDeniedDirectories) {
+                            throw error;
+                        }
+                    }
                 }
             } else if (key.compareTo(afterKey) > 0) {
                 try {

@@ -70,7 +70,8 @@ public interface ObjectStore extends Closeable {
 
     /**
      * Returns, in key order, the first {@code limit} objects whose keys start with {@code prefix} and are greater than {@code afterKey}.
-     * Files and objects whose names are not keys are omitted, and do not count towards {@code limit}.
+     * Files and objects whose names are not keys are omitted, and do not count towards {@code limit}. If {@code prefix} is empty,
+     * so are the directories that this user may not list, because a volume can have those of other users.
      */
     List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException;
 

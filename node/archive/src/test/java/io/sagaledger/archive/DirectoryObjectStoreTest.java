@@ -1,12 +1,17 @@
 package io.sagaledger.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,5 +53,18 @@ class DirectoryObjectStoreTest implements ObjectStoreContract {
 
         assertThat(Files.readAttributes(file, "unix:uid,gid,size"))
                 .isEqualTo(Map.of("uid", 12_345, "gid", 12_346, "size", 2L));
+    }
+
+    @Test
+    void omitsADeniedDirectoryOnlyFromTheListingOfTheWholeStore(@TempDir Path volume) throws IOException {
+        try (ObjectStore objects = ObjectStore.open(volume.toUri().toString())) {
+            objects.putObject("own/object", new byte[0]);
+            Path denied =
+                    Files.createDirectory(volume.resolve("foreign"), PosixFilePermissions.asFileAttribute(Set.of()));
+            assumeFalse(Files.isReadable(denied), "root can list every directory");
+
+            assertThat(objects.listObjects("")).containsExactly(new ObjectStore.ObjectSummary("own/object", 0));
+            assertThatThrownBy(() -> objects.listObjects("foreign")).isInstanceOf(AccessDeniedException.class);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.archive.ArchiveLimits;
@@ -108,7 +109,17 @@ final class TestNode implements Witness, StorageListener {
                 (destination, frame) -> cluster.sendFrame(id, destination, frame),
                 this,
                 new ArchivePorts(
-                        url -> archiveStores.getStore(url),
+                        new ArchivePorts.StoreProvider() {
+                            @Override
+                            public ObjectStore getStore(String url) throws IOException {
+                                return archiveStores.getStore(url);
+                            }
+
+                            @Override
+                            public ObjectStore getUnmonitoredStore(String url) throws IOException {
+                                return archiveStores.getUnmonitoredStore(url);
+                            }
+                        },
                         archiveExecutor,
                         archiveExecutor,
                         Runnable::run,

@@ -50,9 +50,14 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
 
     /** A node that never uses an archive leaves its heap to the other parts. */
     @Override
-    public ObjectStore getStore(String url) throws IOException {
+    public ObjectStore getUnmonitoredStore(String url) throws IOException {
         memory.recordUsage(MemoryPlan.Part.ARCHIVE, limits.getHeapBytes());
-        ObjectStore store = stores.getStore(url);
+        return stores.getStore(url);
+    }
+
+    @Override
+    public ObjectStore getStore(String url) throws IOException {
+        ObjectStore store = getUnmonitoredStore(url);
         return monitoredStoresByUrl.computeIfAbsent(
                 url,
                 _ -> new MonitoredStore(

@@ -26,6 +26,11 @@ public record ArchivePorts(
     public interface StoreProvider {
         ObjectStore getStore(String url) throws IOException;
 
+        /** Like {@link #getStore}, but failed requests do not affect {@link #getAccess}. */
+        default ObjectStore getUnmonitoredStore(String url) throws IOException {
+            return getStore(url);
+        }
+
         /** Returns how well this node reaches the store that a shard's {@code members} have at {@code url}. Does not block. */
         default ArchiveAccess getAccess(String url, int[] members) {
             return ArchiveAccess.HEALTHY;

@@ -15,6 +15,7 @@ import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -59,6 +60,9 @@ public final class Archiver {
     private long deletionMillis;
     private long nextListingMillis;
 
+    /** The former archives that this node has last recorded in a {@link CatalogCopy}. Only the running task uses it. */
+    private Map<String, Long> copiedEndPages = Map.of();
+
     private volatile long lagMillis;
     private volatile long archivedBytes;
 
@@ -99,9 +103,9 @@ public final class Archiver {
         historyCutoffMillis = newHistoryCutoffMillis;
     }
 
-    /** Thread-safe. */
+    /** Thread-safe. Clients can request one unreadable object at every site, so the view's failures do not affect the choice of the uploader. */
     public ArchiveView createView(ArchiveCatalog catalog, boolean mayBlock) {
-        return new ArchiveView(createObjects(catalog), catalog, mayBlock);
+        return new ArchiveView(createObjects(catalog).withoutMonitoring(), catalog, mayBlock);
     }
 
     /** A store opens before it gets its policy, and then uses the latest location. */
@@ -113,7 +117,8 @@ public final class Archiver {
                 url != null || catalog.locations().isEmpty()
                         ? url
                         : catalog.locations().getLast().url(),
-                catalog.locations());
+                catalog.locations(),
+                true);
     }
 
     /** Returns the page before which this cluster will upload nothing more to {@code url}. */
@@ -200,7 +205,10 @@ public final class Archiver {
         taskRunning = true;
         context.submitTask(archive.getPorts().uploadExecutor(), () -> {
             if (url != null) {
-                runStep(() -> archive.writeMarker(url));
+                runStep(() -> {
+                    archive.writeMarker(url);
+                    copyCatalog(url, catalog);
+                });
             }
             runStep(() -> checkReleasedSegments(catalog, firstLocalPage));
             if (update != null) {
@@ -223,6 +231,15 @@ public final class Archiver {
                 }
             });
         });
+    }
+
+    private void copyCatalog(String url, ArchiveCatalog catalog) throws IOException {
+        Map<String, Long> formerEndPages = catalog.computeFormerEndPages(url);
+        if (!formerEndPages.isEmpty() && !formerEndPages.equals(copiedEndPages)) {
+            new CatalogCopy(archive.getPorts().stores().getStore(url), archive.getClusterId(), context.shard())
+                    .writeCatalog(catalog);
+        }
+        copiedEndPages = formerEndPages;
     }
 
     private void proposeCatalog(ArchiveCatalog catalog, long epoch, Consumer<ByteWriter> log) {

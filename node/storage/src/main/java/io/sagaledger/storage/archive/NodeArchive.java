@@ -7,8 +7,11 @@ import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ public final class NodeArchive {
     private final AtomicLong scrubbedBytes = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private final LinkedHashMap<String, List<ArchivedRange>> childrenByKey = new LinkedHashMap<>();
+    private final Set<String> failingUrls = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String markedUrl;
     private volatile long nextWarningNanos;
 
@@ -92,6 +96,21 @@ public final class NodeArchive {
 
     static String formatMarkerPrefix(String clusterId) {
         return clusterId + "/nodes/";
+    }
+
+    /** Records whether the store at {@code url} answered its latest read. */
+    void recordRead(String url, boolean answered) {
+        if (answered) {
+            failingUrls.remove(url);
+        } else {
+            failingUrls.add(url);
+        }
+    }
+
+    /** Moves the stores that did not answer their latest read to the end, because a hung one takes longer to fail than a request may wait. */
+    List<String> sortFailingUrlsLast(List<String> urls) {
+        Set<String> failing = Set.copyOf(failingUrls);
+        return urls.stream().sorted(Comparator.comparing(failing::contains)).toList();
     }
 
     synchronized @Nullable List<ArchivedRange> findCachedChildren(String key) {

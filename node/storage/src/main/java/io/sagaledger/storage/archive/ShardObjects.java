@@ -20,10 +20,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,18 +33,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param currentUrl is tried before the URL to which an object was written, so that the operator can move an archive
  * @param locations are tried last, because an archive to which objects were moved can become a former one
+ * @param monitored whether a failed read lowers the node's access to the archive
  */
 record ShardObjects(
-        NodeArchive archive, int shard, @Nullable String currentUrl, List<ArchiveLocation> locations) {
+        NodeArchive archive,
+        int shard,
+        @Nullable String currentUrl,
+        List<ArchiveLocation> locations,
+        boolean monitored) {
 
     private static final int PAGES_PER_READ = 1024;
 
     ShardObjects(NodeArchive archive, int shard, @Nullable String currentUrl) {
-        this(archive, shard, currentUrl, List.of());
+        this(archive, shard, currentUrl, List.of(), true);
     }
 
     ShardObjects withLocations(ArchiveCatalog catalog) {
-        return new ShardObjects(archive, shard, currentUrl, catalog.locations());
+        return new ShardObjects(archive, shard, currentUrl, catalog.locations(), monitored);
+    }
+
+    ShardObjects withoutMonitoring() {
+        return new ShardObjects(archive, shard, currentUrl, locations, false);
     }
 
     /** Keys sort by the end page that follows this prefix, which is their order of expiry. */
@@ -247,38 +258,34 @@ record ShardObjects(
 
     private byte[] readVerified(ArchivedRange range, String key, ObjectRead read, Predicate<byte[]> isValid) {
         String originalUrl = range.location().url();
-        if (currentUrl != null && !currentUrl.equals(originalUrl)) {
+        Map<String, ArchiveException> errorsByUrl = new HashMap<>();
+        for (String url : archive.sortFailingUrlsLast(listUrls(originalUrl))) {
             try {
-                return readFromStore(currentUrl, key, read, isValid);
-            } catch (ArchiveException _) {
-                // The object has not been copied there.
+                byte[] bytes = readFromStore(url, key, read, isValid);
+                archive.recordRead(url, true);
+                return bytes;
+            } catch (ArchiveException error) {
+                archive.recordRead(url, error.isObjectLost());
+                errorsByUrl.put(url, error);
             }
         }
-        try {
-            return readFromStore(originalUrl, key, read, isValid);
-        } catch (ArchiveException error) {
-            for (String url : listOtherUrls(originalUrl)) {
-                try {
-                    return readFromStore(url, key, read, isValid);
-                } catch (ArchiveException otherError) {
-                    error.addSuppressed(otherError);
-                }
-            }
-            throw error;
-        }
+        ArchiveException error = Objects.requireNonNull(errorsByUrl.remove(originalUrl));
+        errorsByUrl.values().forEach(error::addSuppressed);
+        throw error;
     }
 
-    private List<String> listOtherUrls(String originalUrl) {
-        return locations.reversed().stream()
-                .map(ArchiveLocation::url)
-                .filter(url -> !url.equals(originalUrl) && !url.equals(currentUrl))
+    private List<String> listUrls(String originalUrl) {
+        return Stream.concat(
+                        Stream.concat(Stream.ofNullable(currentUrl), Stream.of(originalUrl)),
+                        locations.reversed().stream().map(ArchiveLocation::url))
                 .distinct()
                 .toList();
     }
 
     private byte[] readFromStore(String url, String key, ObjectRead read, Predicate<byte[]> isValid) {
         try {
-            byte[] bytes = read.readFrom(archive.getPorts().stores().getStore(url));
+            ArchivePorts.StoreProvider stores = archive.getPorts().stores();
+            byte[] bytes = read.readFrom(monitored ? stores.getStore(url) : stores.getUnmonitoredStore(url));
             if (!isValid.test(bytes)) {
                 throw createDamagedObjectError(key, null);
             }

@@ -6,6 +6,7 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.archive.ObjectStoreCache;
 import io.sagaledger.server.backup.BlockingTasks;
 import io.sagaledger.storage.archive.ArchivePorts;
+import io.sagaledger.storage.archive.CatalogCopy;
 import io.sagaledger.storage.archive.HistoryKeys;
 import io.sagaledger.storage.archive.RestoredCatalog;
 import io.sagaledger.storage.history.ArchiveCatalog;
@@ -44,14 +45,46 @@ public record ArchiveReencryption(String url, Path keyFile) {
                                 HistoryKeys.isObjectKey(object.key()) || ObjectNames.isObjectKey(object.key()))
                         .toList();
                 objectCount += objects.size();
-                rewrittenCount += countMatches(objects, archive::reencryptObject);
+                rewrittenCount += countMatches(objects, object -> reencryptObject(archive, object));
                 progressSink.accept("Rewrote %d of %d objects.".formatted(rewrittenCount, objectCount));
                 page = archive.listObjects("", page.getLast().key(), PAGE_SIZE);
             }
             if (objectCount == 0) {
                 throw new IOException("--archive=%s has no objects".formatted(url));
             }
-            checkFormerArchives(archive);
+            List<ShardHistory> histories = readHistories(archive);
+            checkObjectsListable(archive, histories);
+            checkFormerArchives(archive, histories);
+        }
+    }
+
+    /** Skips a marker that is unreadable or has content. It is foreign, or only its name is used, or its node rewrites it. */
+    private static boolean reencryptObject(EncryptedObjectStore archive, ObjectStore.ObjectSummary object)
+            throws IOException {
+        if (HistoryKeys.isMarkerKey(object.key())) {
+            try {
+                if (archive.readRange(object.key(), 0, 1).length > 0) {
+                    return false;
+                }
+            } catch (IOException _) {
+                return false;
+            }
+        }
+        return archive.reencryptObject(object);
+    }
+
+    /** The listing of a whole store omits the directories that this user cannot list, which must all be foreign. */
+    private static void checkObjectsListable(ObjectStore archive, List<ShardHistory> histories) throws IOException {
+        Set<String> prefixes = new TreeSet<>(BackupObjects.PREFIXES);
+        for (ShardHistory history : histories) {
+            prefixes.add(history.objects().clusterId() + "/history/");
+            history.catalog().locations().forEach(location -> prefixes.add(location.clusterId() + "/history/"));
+        }
+        for (String prefix : prefixes) {
+            List<ObjectStore.ObjectSummary> page = archive.listObjects(prefix, "", PAGE_SIZE);
+            while (!page.isEmpty()) {
+                page = archive.listObjects(prefix, page.getLast().key(), PAGE_SIZE);
+            }
         }
     }
 
@@ -68,8 +101,7 @@ public record ArchiveReencryption(String url, Path keyFile) {
         return Collections.frequency(results, true);
     }
 
-    private void checkFormerArchives(ObjectStore archive) throws IOException {
-        List<ShardHistory> histories = readHistories(archive);
+    private void checkFormerArchives(ObjectStore archive, List<ShardHistory> histories) throws IOException {
         List<ArchiveLocation> locations = histories.stream()
                 .flatMap(history -> history.catalog().locations().stream())
                 .toList();
@@ -99,13 +131,17 @@ public record ArchiveReencryption(String url, Path keyFile) {
         }
     }
 
-    /** Returns the catalog of each shard's newest base. */
+    /** Returns the catalog of each shard's newest base, and its {@link CatalogCopy} if that is newer. */
     private List<ShardHistory> readHistories(ObjectStore archive) throws IOException {
         List<ShardHistory> histories = new ArrayList<>();
         for (BackupObjects objects : BackupObjects.listShards(archive)) {
-            histories.add(new ShardHistory(
-                    objects,
-                    BaseObjects.readCatalog(objects, objects.listBases().getLast())));
+            ArchiveCatalog catalog =
+                    BaseObjects.readCatalog(objects, objects.listBases().getLast());
+            histories.add(new ShardHistory(objects, catalog));
+            ArchiveCatalog copy = new CatalogCopy(archive, objects.clusterId(), objects.shard()).readCatalog();
+            if (copy.version() > catalog.version()) {
+                histories.add(new ShardHistory(objects, copy));
+            }
         }
         if (histories.isEmpty()) {
             throw new IOException(

@@ -24,6 +24,7 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
     private static final String BASES = "backup/bases/";
     private static final String PARTS = "backup/parts/";
     private static final String LOGS = "backup/logs/";
+    static final List<String> PREFIXES = List.of(BASES, PARTS, LOGS);
     private static final Pattern SHARD_OF_BASE = Pattern.compile(BASES + "([^/]+)/shard-([0-9]{1,9})/.*");
     private static final int PAGE_SIZE = 1000;
 

@@ -1,0 +1,15 @@
+# F108: A hung retired archive hid the copy of its history
+
+Suspected from the code by a model acting as an independent tester.
+
+## Cause
+
+History was written to A and copied to B, and C is current. Each read tried C, then A, then B. If A's endpoint hangs, it takes longer to fail than the 10 s that a read may wait, so every read got 424.
+
+## Fix
+
+A node tries last the archives that did not answer their latest read. Any fixed order has the same fault for another archive. The cost is that reads fail until the first request to the hung endpoint has timed out, once per process.
+
+## Test
+
+`ArchiveSelectionTest.readsACopyBeforeARetiredArchiveThatHasNotAnswered`.
