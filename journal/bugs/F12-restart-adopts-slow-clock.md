@@ -1,6 +1,6 @@
 # F12: Restarted nodes adopt one slow clock
 
-Found by a model acting as an independent tester. Fixed where the log can prove the clock wrong, and open otherwise.
+Found by a model acting as an independent tester. Fixed unless the hosts reboot and the log cannot prove the clock wrong.
 
 ## How it showed
 
@@ -16,15 +16,21 @@ the signatures of approval requests were an hour old.
 Until three clocks have agreed, a node skips the samples that are more than 2 s behind a time that its logs have reached. It follows a single remaining
 clock for at most 15 minutes beyond the log, because the log itself can be ahead. An entry from a node that kept running corrects a restarted one in the same way.
 
+The host's monotonic clock outlasts a process. So a node stores its estimate's offset from that clock in `clock-offset`, with the kernel's boot id, once three clocks have agreed. Its next process continues from that
+offset as a running node would, if one sample is within 2 s of it. It costs a small synced file per start and per change of 250 ms, which older releases ignore.
+
 ## What remains
 
-A clock that is slow by less than the time since the last entry is not behind the log. The nodes then see the samples T − E, T and T. They see the same
+After a reboot, a clock that is slow by less than the time since the last entry is not behind the log. The nodes then see the samples T − E, T and T. They see the same
 samples and the same log if the outage was shorter by E and two clocks are fast by E, so no rule is right in both cases.
 
 Following the two agreeing clocks for a step of up to 15 minutes was written and withdrawn. It breaks the simulator's invariant that two wrong clocks
 never put log time ahead, and that error lasts 20 times the step, expires holds and keys early, and fails approvals. The slow clock's error
-ends as soon as a fourth site returns or the clock is corrected. A node could store its clock's error before it stops, which would cover a clock that was already wrong; that was not tried.
+ends as soon as a fourth site returns or the clock is corrected.
+
+Storing each wall clock's measured error does not decide it either. A stored error of −E with the samples T − E, T and T also results if that clock was corrected during a shorter outage, and two others became fast by E. Equal errors are
+no coincidence, because a hardware clock in local time is off by whole hours. It would also miss the usual case, a clock that the reboot itself sets back.
 
 ## Tests
 
-`ClusterClockTest.ignoresClocksThatAreBehindTheLogWhenOnlyThreeSitesRestart`. `ignoresAClockThatIsSlowByLessThanTheOutageWhenOnlyThreeSitesRestart` is expected to fail.
+`ClusterClockTest.ignoresClocksThatAreBehindTheLogWhenOnlyThreeSitesRestart`. `ignoresWrongClocksWhenOnlyThreeSitesRestartWithoutAReboot` and `ClockOffsetFileTest` cover the stored offset. `ignoresAClockThatIsSlowByLessThanTheOutageWhenOnlyThreeSitesRestart`, in which the hosts reboot, is expected to fail.

@@ -4,6 +4,7 @@ import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -109,7 +110,8 @@ final class ClusterClock {
             // are absent.
             long lowerBound = offsets[count - QUORUM_SIZE];
             long upperBound = offsets[QUORUM_SIZE - 1];
-            wallOffsetMillis = hasMajoritySample ? Math.clamp(wallOffsetMillis, lowerBound, upperBound) : lowerBound;
+            wallOffsetMillis = Math.clamp(
+                    hasMajoritySample ? wallOffsetMillis : selectFirstOffset(offsets, count), lowerBound, upperBound);
             hasMajoritySample = true;
             wallOffsetConfirmed |= IntStream.rangeClosed(0, count - QUORUM_SIZE)
                     .anyMatch(index -> offsets[index + QUORUM_SIZE - 1] - offsets[index] <= MAX_SKEW_MILLIS);
@@ -122,6 +124,15 @@ final class ClusterClock {
         if (Math.abs(newOffsetMillis - offsetMillis) >= MIN_CHANGE_MILLIS) {
             publishOffset(newOffsetMillis);
         }
+    }
+
+    /** Continues the estimate of the previous process if a clock still agrees with it, and otherwise starts as low as the samples allow. */
+    private long selectFirstOffset(long[] offsets, int count) {
+        return time.getPreviousOffsetMillis().stream()
+                .filter(previous -> Arrays.stream(offsets, 0, count)
+                        .anyMatch(offset -> Math.abs(offset - previous) <= MAX_SKEW_MILLIS))
+                .findFirst()
+                .orElse(Long.MIN_VALUE);
     }
 
     /**
@@ -161,7 +172,8 @@ final class ClusterClock {
         return hasMajoritySample
                 ? new ClockStatus(
                         siteOffsetMillis[localSite] - wallOffsetMillis,
-                        Math.max(0, getSlewedLogMillis() - getWallMillis()))
-                : new ClockStatus(0, 0);
+                        Math.max(0, getSlewedLogMillis() - getWallMillis()),
+                        wallOffsetConfirmed ? OptionalLong.of(wallOffsetMillis) : OptionalLong.empty())
+                : ClockStatus.UNKNOWN;
     }
 }

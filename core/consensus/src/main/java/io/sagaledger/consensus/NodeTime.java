@@ -1,5 +1,7 @@
 package io.sagaledger.consensus;
 
+import java.util.OptionalLong;
+
 /** The monotonic time of the current input, shifted so that a timestamp of 0 is older than every timeout. */
 final class NodeTime {
     private static final long START_NANOS = 3_600_000 * Timeouts.MILLISECOND_NANOS;
@@ -45,5 +47,9 @@ final class NodeTime {
 
     long getWallMillis() {
         return clock.getWallMillis();
+    }
+
+    OptionalLong getPreviousOffsetMillis() {
+        return clock.getPreviousOffsetMillis();
     }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -71,6 +73,37 @@ class ClusterClockTest {
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
         assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
                 .isCloseTo(-HOUR_MILLIS, within(500L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1, -40000",
+        "0, 2, -40000",
+        "0, 1, 3600000",
+        "0, 2, 3600000",
+        // All clocks were ahead and are corrected, except that one is now much further ahead.
+        "30000, 1, 3600000"
+    })
+    void ignoresWrongClocksWhenOnlyThreeSitesRestartWithoutAReboot(
+            long formerErrorMillis, int wrongCount, long errorMillis) {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.forEach(node -> node.wallClockErrorMillis = formerErrorMillis);
+        cluster.runFor(1_000);
+        cluster.commitEntries(0, 1);
+        List<OptionalLong> offsets = members.stream()
+                .map(node -> node.consensus.getClockStatus().confirmedOffsetMillis())
+                .toList();
+        members.forEach(TestNode::crashProcess);
+        cluster.runFor(60_000);
+
+        for (int index = 0; index < 3; index++) {
+            members.get(index).wallClockErrorMillis = index < wrongCount ? errorMillis : 0;
+            members.get(index).disk.diskState = DiskState.INTACT;
+            members.get(index).startOnSameClock(offsets.get(index));
+        }
+
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 
@@ -34,6 +35,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
     private final ArrayDeque<DelayedApply> delayedApplies = new ArrayDeque<>();
     private long clockOriginNanos;
+    private OptionalLong previousOffsetMillis = OptionalLong.empty();
     private long deadlineNanos;
     private long syncingPosition;
     private long syncEndMillis;
@@ -46,8 +48,14 @@ final class TestNode implements ConsensusListener, ConsensusClock {
         this.id = id;
     }
 
+    /** Starts a process after a reboot, which changes the monotonic clock. */
     void startProcess() {
         clockOriginNanos = cluster.random.nextLong() / 4;
+        startOnSameClock(OptionalLong.empty());
+    }
+
+    void startOnSameClock(OptionalLong clockOffsetMillis) {
+        previousOffsetMillis = clockOffsetMillis;
         deadlineNanos = Long.MIN_VALUE;
         consensus = new ConsensusNode(
                 cluster.createConfig(id),
@@ -228,6 +236,11 @@ final class TestNode implements ConsensusListener, ConsensusClock {
 
     @Override
     public void onClusterTime(long offsetMillis) {}
+
+    @Override
+    public OptionalLong getPreviousOffsetMillis() {
+        return previousOffsetMillis;
+    }
 
     @Override
     public long getMonotonicNanos() {

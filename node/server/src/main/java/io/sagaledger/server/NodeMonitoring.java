@@ -2,6 +2,7 @@ package io.sagaledger.server;
 
 import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.operation.ParticipantQueues;
+import io.sagaledger.server.adapter.ClockOffsetFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.console.IncidentFile;
 import io.sagaledger.server.console.IncidentTimeline;
@@ -80,6 +81,11 @@ final class NodeMonitoring {
             recovery.pollState();
             context.logClock.setLeadMillis(recovery.getSample().clock().logLeadMillis());
         });
+        var clockFile =
+                new ClockOffsetFile(new LocalFileSystem(context.config.dataDirectory()), ClockOffsetFile.BOOT_ID_FILE);
+        threads.scheduleBlockingTask(
+                ClockOffsetFile.SAVE_INTERVAL,
+                () -> recovery.getSample().clock().confirmedOffsetMillis().ifPresent(clockFile::saveOffset));
         HealthMetrics.registerRecovery(metrics, recovery);
         HealthMetrics.registerHealth(metrics, health);
         new ReplicaMetrics(metrics, health, context.logClock::getTimeMillis).registerMetrics();

@@ -12,6 +12,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.server.adapter.ClockOffsetFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.adapter.QueuedConsensusCommands;
 import io.sagaledger.server.adapter.QueuedConsensusListener;
@@ -103,7 +104,8 @@ final class NodeReplicas {
         ConsensusNode consensus = new ConsensusNode(
                 resources.limitLogs(ConsensusConfig.createDefault(node, bootNonce)),
                 new ConsensusPorts(
-                        new SystemClock(),
+                        new SystemClock(new ClockOffsetFile(
+                                new LocalFileSystem(config.dataDirectory()), ClockOffsetFile.BOOT_ID_FILE)),
                         context.createSender(Lane.CONSENSUS),
                         context.createSender(Lane.HEARTBEAT),
                         storage.getWal(),

@@ -21,7 +21,7 @@ public final class RecoveryMonitor {
 
     private final NodeStorage storage;
     private final Poller<Sample> samples;
-    private Sample previous = new Sample(List.of(), 0, new ClockStatus(0, 0));
+    private Sample previous = new Sample(List.of(), 0, ClockStatus.UNKNOWN);
     private boolean localClockWrong;
     private boolean logTimeAhead;
 
