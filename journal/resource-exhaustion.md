@@ -29,7 +29,7 @@ Six endpoints answered 2 MB in 8 s, for 30 s as one line and for 30 s as many, o
 | All five restart at the reserve, or in the state `disk_full` | All start, and serve once there is space. |
 | One node reaches `disk_full`, falls behind and restarts | **It halted.** It appended no entries, but installed snapshots until no byte was left. |
 | The same, with downloads paused while the disk is full | Three restarts left at least 18 MiB, and it caught up once there was space. |
-| Another process takes the last byte | The node halts, and may halt again after a restart until space is freed. |
+| Another process takes the last byte | The node halted, and could halt again after a restart. It now [waits for space](bugs/K18-last-byte-halts-node.md). |
 
 Refusing only to request snapshots would not do: one that has started copies all missing history, which can exceed any reserve.
 A ballast file was not built for the last case, because the process that filled the volume would take that space too.

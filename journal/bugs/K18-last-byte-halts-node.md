@@ -1,16 +1,23 @@
-# K18: A node halts when another process takes its volume's last byte
+# K18: A node halted when another process took its volume's last byte
 
-Seen in [the runs with full volumes](../resource-exhaustion.md#volumes-of-1-gib). It is open.
+Seen in [the runs with full volumes](../resource-exhaustion.md#volumes-of-1-gib).
 
 ## Cause
 
-The node enters `disk_full` while a quarter of its reserve is left, which assumes that it is the only writer. If the space goes at once, the next write of the WAL, the history or a checkpoint fails, and
-`TaskScope` stops the node at any failed write. A start writes too, so it can halt again. No acknowledged write is lost, and the other sites continue.
+The node enters `disk_full` while a quarter of its reserve is left, which assumes that it is the only writer. If the space went at once, the next write of the WAL, the history or a checkpoint failed, and
+`TaskScope` stops the node at any failed write. A start writes too, so it could halt again, and so could the removal of a replica, which stores its log first. No acknowledged write was lost.
 
-## Why it is open
+## Fix
 
-Every writer would have to keep its data and resume after ENOSPC, and a failed sync must still never be retried. That was not attempted. Give the data directory a volume of its own, and free space before the restart.
+No writer needs to resume by itself. Every write is positional, and a failed creation or rename changes nothing, so `SpaceAwaitingFileSystem` repeats them every 200 ms while they get ENOSPC. To the rest of the
+node that is a stalled disk. Storage and placement use it. A stop ends the wait, and exits with 0.
 
-## Test
+A failed sync still halts the node, because it can have discarded pages. So does ENOSPC on a type of file system that is not known to be local: NFS reports a failed writeback from a later write, and the next sync then succeeds.
 
-`LocalFaultScenarioTest.keepsRunningWhenAnotherProcessTakesTheLastByteOfItsVolume` is expected to fail.
+The cost is that a waiting start does not listen yet, and shows only in the log. The removal of a replica frees nothing until its log fits.
+
+## Tests
+
+`FullVolumeTest` runs the storage with most writes failing, and `DiskSpaceRetryTest` gets a real ENOSPC from `/dev/full`. They replace a simulator scenario, because the simulator's single thread cannot block in a write. Its full disks still halt a node.
+
+On real processes under load, a node's tmpfs was filled twice while it ran, and before two starts. It kept running, and was caught up within 4 s of each release. All 231,000 transfers at another site got 200.

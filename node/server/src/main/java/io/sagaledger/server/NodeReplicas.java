@@ -71,7 +71,7 @@ final class NodeReplicas {
     NodeStorage openStorage() throws IOException {
         String clusterId = config.cluster().id();
         StoragePorts ports = new StoragePorts(
-                new LocalFileSystem(config.dataDirectory()),
+                resources.diskSpace.openFileSystem(threads::isStopping),
                 MappedWitness.open(config.witnessDirectory(), clusterId, node),
                 DiskWitnesses.openWitness(config),
                 threads.wal,
@@ -79,7 +79,7 @@ final class NodeReplicas {
                 context.watchdog.addPool("storage-read", Health.STORAGE_STALLED, threads.storageReads),
                 System::nanoTime,
                 context.createSender(Lane.STORAGE),
-                new QueuedStorageListener(threads.consensus, context.onFatalError),
+                new QueuedStorageListener(threads.consensus, this::reportStorageError),
                 context.archivePorts.createPorts());
         NodeStorage storage = NodeStorage.open(
                 new StorageConfig(
@@ -100,12 +100,22 @@ final class NodeReplicas {
         return storage;
     }
 
+    /** A stop fails the writes that wait for space, which is equivalent to a crash and needs no error status. */
+    private void reportStorageError(Throwable error) {
+        if (threads.isStopping() && resources.diskSpace.isFull()) {
+            LOG.warn("Stopping without the completion of a write: {}", error.toString());
+        } else {
+            context.onFatalError.accept(error);
+        }
+    }
+
     void startReplicas(NodeStorage storage, FrameDispatcher frames) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
                 resources.limitLogs(ConsensusConfig.createDefault(node, bootNonce)),
                 new ConsensusPorts(
                         new SystemClock(new ClockOffsetFile(
-                                new LocalFileSystem(config.dataDirectory()), ClockOffsetFile.BOOT_ID_FILE)),
+                                        new LocalFileSystem(config.dataDirectory()), ClockOffsetFile.BOOT_ID_FILE)
+                                .readOffset()),
                         context.createSender(Lane.CONSENSUS),
                         context.createSender(Lane.HEARTBEAT),
                         storage.getWal(),
@@ -117,11 +127,11 @@ final class NodeReplicas {
                 threads,
                 context.transport,
                 context.membership,
-                context.onFatalError);
+                this::reportStorageError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(
                         config.cluster().id(), node, context.membership.getMap(), config.rereplicationDelay()),
-                new LocalFileSystem(config.dataDirectory()),
+                resources.diskSpace.openFileSystem(threads::isStopping),
                 storage,
                 placement);
         context.membership.applyMap(agent.getMap());

@@ -5,6 +5,7 @@ import io.sagaledger.server.format.GoldenFile;
 import io.sagaledger.server.format.SampleGenerator;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -20,7 +21,8 @@ public final class ConsensusSamples {
 
     public static void addWalRecords(GoldenFile golden) {
         for (WalRecordType type : WalRecordType.values()) {
-            WalAppender appender = new WalAppender(new GoldenWalWriter(golden, type), new NodeTime(new SystemClock()));
+            WalAppender appender = new WalAppender(
+                    new GoldenWalWriter(golden, type), new NodeTime(new SystemClock(OptionalLong.empty())));
             getAppendAction(type).accept(appender);
         }
     }

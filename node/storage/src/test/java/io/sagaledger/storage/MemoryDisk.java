@@ -27,6 +27,7 @@ final class MemoryDisk implements StorageFileSystem {
     private final List<EntryChange> unsyncedChanges = new ArrayList<>();
     private long operationsUntilFailure = Long.MAX_VALUE;
     private boolean failNextSync;
+    private BooleanSupplier full = () -> false;
     private long syncCount;
     private long readCount;
     private long failingReadNumber = -1;
@@ -34,6 +35,17 @@ final class MemoryDisk implements StorageFileSystem {
     /** Makes every change after the next {@code operationCount} fail, as if the process had ended. */
     void failAfter(long operationCount) {
         operationsUntilFailure = operationCount;
+    }
+
+    /** Fails each write and each change of a directory for which {@code condition} holds. */
+    void setFull(BooleanSupplier condition) {
+        full = condition;
+    }
+
+    private void checkFreeSpace() throws IOException {
+        if (full.getAsBoolean()) {
+            throw new IOException("No space left on device");
+        }
     }
 
     /** Fails only the read that follows the next {@code skippedCount}. */
@@ -170,6 +182,7 @@ final class MemoryDisk implements StorageFileSystem {
     }
 
     private void changeEntry(String path, Consumer<Map<String, MemoryFile>> action) throws IOException {
+        checkFreeSpace();
         countOperation();
         action.accept(entries);
         unsyncedChanges.add(new EntryChange(getParent(path), action));
@@ -213,6 +226,7 @@ final class MemoryDisk implements StorageFileSystem {
 
         @Override
         public void write(long position, byte[] source, int offset, int length) throws IOException {
+            checkFreeSpace();
             countOperation();
             int end = (int) position + length;
             if (end > content.length) {

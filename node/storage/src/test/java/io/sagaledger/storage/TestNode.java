@@ -7,6 +7,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
+import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One node of a {@link TestCluster}, with an in-memory witness, that records what storage reports. */
@@ -26,6 +28,7 @@ final class TestNode implements Witness, StorageListener {
     final List<byte[]> replayedRecords = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
     MemoryDisk disk = new MemoryDisk();
+    UnaryOperator<StorageFileSystem> fileSystemDecorator = UnaryOperator.identity();
     StorageSizes sizes = StorageSizes.SMALL;
     NodeStorage storage;
     ShardStore store;
@@ -99,7 +102,7 @@ final class TestNode implements Witness, StorageListener {
             }
         };
         return new StoragePorts(
-                disk,
+                fileSystemDecorator.apply(disk),
                 this,
                 diskWitness,
                 executor,

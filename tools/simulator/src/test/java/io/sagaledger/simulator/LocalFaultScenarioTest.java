@@ -142,18 +142,6 @@ class LocalFaultScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K18", withExceptions = MultipleFailuresError.class)
-    void keepsRunningWhenAnotherProcessTakesTheLastByteOfItsVolume() {
-        NodeProcess process = scenario.getNode("s4n1").findProcess();
-        scenario.getNode("s4n1").getDisk().setFull(true);
-
-        executeTransfers(200);
-        boolean alive = process.isAlive();
-
-        assertAll(() -> assertThat(alive).isTrue());
-    }
-
-    @Test
     @ExpectedToFail(value = "K24", withExceptions = MultipleFailuresError.class)
     void refusesNoTransferWhileOneDiskIsFullAndAnotherSiteIsAway() {
         scenario.getNode("s4n1").setFreeHistoryBytes(0);

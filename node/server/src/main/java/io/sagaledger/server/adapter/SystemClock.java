@@ -7,8 +7,8 @@ import java.util.OptionalLong;
 public final class SystemClock implements ConsensusClock {
     private final OptionalLong previousOffsetMillis;
 
-    public SystemClock(ClockOffsetFile offsetFile) {
-        previousOffsetMillis = offsetFile.readOffset();
+    public SystemClock(OptionalLong previousOffsetMillis) {
+        this.previousOffsetMillis = previousOffsetMillis;
     }
 
     @Override

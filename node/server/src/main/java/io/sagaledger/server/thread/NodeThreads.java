@@ -101,6 +101,11 @@ public final class NodeThreads {
         var _ = executor.scheduleWithFixedDelay(guardedTask, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** Returns whether {@link #stopThreads} has been called, which waits for the placement thread without a timeout. */
+    public boolean isStopping() {
+        return timer.isShutdown();
+    }
+
     /** Stops producers before consumers, and interrupts no thread: an interrupt would close the file that it is using. */
     public void stopThreads() throws InterruptedException {
         stopPool(timer);
