@@ -13,6 +13,10 @@ The cost: if the missing report is from a second full disk, the shard admits tra
 ## Another site is away: open
 
 The full disk counts once another site has not served for 3 s. Ignoring it would fill that disk and leave the shard with three replicas, so that one more fault stops decisions and expiries too.
-The refusal is the safer result, and no fix was attempted. Freeing space or returning the site ends it.
+Freeing space or returning the site ends the refusal.
+
+Ignoring the fullest disk while three other sites serve was tried and withdrawn. It passes the test below, and fails `CapacityScenarioTest.ignoresOneFullDiskOnlyWhileAllOtherSitesServe`, which requires the refusal. No policy
+satisfies both. Every admitted transfer takes space on that disk, and the owner cannot know how long the site stays away. If it admits them until the disk is `disk_full`, and a second site then fails, three sites run and
+only two append, so holds outlive their deadlines although a majority is up. A refusal has no effect and can be retried, and no promise excludes it while two sites have faults.
 
 `LocalFaultScenarioTest.refusesNoTransferWhileOneDiskIsFullAndAnotherSiteIsAway` is expected to fail.
