@@ -1,6 +1,6 @@
 # F108: A hung retired archive hid the copy of its history
 
-Suspected from the code by a model acting as an independent tester.
+Suspected from the code by a model acting as an independent tester, and confirmed on a real cluster with two mock S3 endpoints: every read got 424 during 117 s.
 
 ## Cause
 
@@ -8,7 +8,7 @@ History was written to A and copied to B, and C is current. Each read tried C, t
 
 ## Fix
 
-A node tries last the archives that did not answer their latest read. Any fixed order has the same fault for another archive. The cost is that reads fail until the first request to the hung endpoint has timed out, once per process.
+A node tries last the archives that did not answer their latest read. Any fixed order has the same fault for another archive. The cost is that reads fail until the first request to the hung endpoint has timed out, once per process. On the real cluster they got 200 after 40 s.
 
 ## Test
 

@@ -34,3 +34,5 @@ no coincidence, because a hardware clock in local time is off by whole hours. It
 ## Tests
 
 `ClusterClockTest.ignoresClocksThatAreBehindTheLogWhenOnlyThreeSitesRestart`. `ignoresWrongClocksWhenOnlyThreeSitesRestartWithoutAReboot` and `ClockOffsetFileTest` cover the stored offset. `ignoresAClockThatIsSlowByLessThanTheOutageWhenOnlyThreeSitesRestart`, in which the hosts reboot, is expected to fail.
+
+On real processes, three sites restarted after 40 s with one clock 30 s slow, and then with two clocks an hour fast. Log time was within 0.1 s both times.

@@ -10,7 +10,7 @@ The node enters `disk_full` while a quarter of its reserve is left, which assume
 ## Fix
 
 No writer needs to resume by itself. Every write is positional, and a failed creation or rename changes nothing, so `SpaceAwaitingFileSystem` repeats them every 200 ms while they get ENOSPC. To the rest of the
-node that is a stalled disk. Storage and placement use it. A stop ends the wait, and exits with 0.
+node that is a stalled disk. Storage and placement use it. SIGTERM ends the wait.
 
 A failed sync still halts the node, because it can have discarded pages. So does ENOSPC on a type of file system that is not known to be local: NFS reports a failed writeback from a later write, and the next sync then succeeds.
 
@@ -20,4 +20,4 @@ The cost is that a waiting start does not listen yet, and shows only in the log.
 
 `FullVolumeTest` runs the storage with most writes failing, and `DiskSpaceRetryTest` gets a real ENOSPC from `/dev/full`. They replace a simulator scenario, because the simulator's single thread cannot block in a write. Its full disks still halt a node.
 
-On real processes under load, a node's tmpfs was filled twice while it ran, and before two starts. It kept running, and was caught up within 4 s of each release. All 231,000 transfers at another site got 200.
+On real processes under load, a node's tmpfs was filled twice while it ran, and before two starts. It kept running, and was caught up within 9 s of each release. All 361,500 transfers at another site got 200.
