@@ -17,3 +17,9 @@ The cost is that the metric is `+Inf` before an archive's first cut, and too hig
 ## Test
 
 `ShardUploaderTest.hasAnInfiniteAgeAfterATakeoverDuringAnOutage` and `reportsTheLastCutOfThePreviousBaseAfterTakeover`.
+
+## Second attempt
+
+A model acting as an independent tester took the quorum from half of the shards, the control shard among them. After 130 s the highest age was 8 s. Those shards had no uploader, and multi-account reads made the others log cuts that no restore can use.
+While any shard does not answer a node, its age now counts from the last recovery point before that. The cost is one confirmed read of the control shard per node and second while an archive is set.
+`BackupAgeTest.growsWhileSomeShardsHaveNoQuorum` shows it.

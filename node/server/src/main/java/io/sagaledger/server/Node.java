@@ -149,7 +149,10 @@ public final class Node implements AutoCloseable {
     private void startBackup() {
         context.threads.scheduleTask(
                 ContinuousBackup.POLL_INTERVAL,
-                () -> backup.pollShards(context.requests.getSettings(), monitoring.health.getReplicaStatuses()));
+                () -> backup.pollShards(
+                        context.requests.getSettings(),
+                        monitoring.health.getReplicaStatuses(),
+                        monitoring.health::pollShardAvailability));
         PersistenceMetrics.registerBackup(context.metrics, backup);
     }
 

@@ -120,6 +120,14 @@ public final class HealthMonitor {
         return replicas.getLatestResult();
     }
 
+    /** Returns whether every shard has answered recently. It keeps the control shard polled, and runs on the thread of {@link #pollHealth}. */
+    public boolean pollShardAvailability() {
+        shards.pollControlShard();
+        long nowNanos = System.nanoTime();
+        return areAllShardsAvailable(nowNanos)
+                && Readiness.isShardAvailable(shards.getAnswerNanos(getControlShard()), nowNanos);
+    }
+
     /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
     public boolean isReady() {
         return membership.isInService()

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,10 @@ public final class ContinuousBackup implements AutoCloseable {
     /** The last recovery points of ended roles. At the start of an outage, a role moves to nodes that have not noticed it yet, and returns. */
     private final Map<Integer, Long> formerCutMillisByShard = new ConcurrentHashMap<>();
 
+    /** The recovery point when all shards were last available. Reads can make the available ones log later cuts, which no restore can use. */
+    private volatile double commonCutMillis = Double.NEGATIVE_INFINITY;
+
+    private volatile boolean allShardsAvailable;
     private volatile Retention retention = Retention.DEFAULT;
     private volatile long nextCutNanos = System.nanoTime();
 
@@ -118,7 +123,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     /** Starts the work that is due, without blocking. One thread calls it every {@link #POLL_INTERVAL}. */
-    public void pollShards(Settings settings, List<ShardStatus> replicas) {
+    public void pollShards(Settings settings, List<ShardStatus> replicas, BooleanSupplier areAllShardsAvailable) {
         retention = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
         selectArchive(retention.archiveUrl());
         if (!enabled) {
@@ -128,6 +133,11 @@ public final class ContinuousBackup implements AutoCloseable {
         roleStartMillisByShard
                 .keySet()
                 .retainAll(replicas.stream().map(ShardStatus::shard).collect(Collectors.toSet()));
+        allShardsAvailable = areAllShardsAvailable.getAsBoolean();
+        if (allShardsAvailable) {
+            long nowMillis = logClock.getAsLong();
+            commonCutMillis = nowMillis - 1000 * computeUploadAgeSeconds(nowMillis);
+        }
         if (target != null) {
             startJobs(target, Set.copyOf(roleStartMillisByShard.keySet()));
         }
@@ -270,6 +280,14 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Returns the highest age of an uploaded shard's newest restorable cut, which is infinite if one has no known cut, or 0 without an archive. */
     public double getAgeSeconds() {
         long nowMillis = logClock.getAsLong();
+        double ageSeconds = computeUploadAgeSeconds(nowMillis);
+        // A node that uploads nothing may be the one that is cut off.
+        return allShardsAvailable || !enabled || roleStartMillisByShard.isEmpty()
+                ? ageSeconds
+                : Math.max(ageSeconds, (nowMillis - commonCutMillis) / 1000);
+    }
+
+    private double computeUploadAgeSeconds(long nowMillis) {
         return roleStartMillisByShard.entrySet().stream()
                 .filter(_ -> enabled)
                 .mapToDouble(role -> {
