@@ -35,3 +35,6 @@ Smaller posts harm an endpoint that limits its rate of posts: in a model of one 
 therefore only cause the backoff of 0.3.0, and that model gets 14,951. The cost is that an endpoint which answers 503 because of one line stops its own queue, as in 0.3.0.
 
 Tests: `EndpointQueueTest.keepsUpWithValidCallsWhileRefusedOnesKeepArriving` and `keepsUpWithAnEndpointThatLimitsItsRateOfPosts`.
+
+The same tester showed that a new owner posted its inherited requests together with 150 old refused notices, and the requests expired. Inherited notices now count as failed once, and a failed call shares no post with a new one.
+`EndpointQueueTest.deliversRequestsBesideInheritedNoticesThatTheEndpointRefuses` shows it.

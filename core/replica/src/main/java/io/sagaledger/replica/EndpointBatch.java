@@ -4,15 +4,16 @@ import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One post to a participant's endpoint.
  *
- * @param leaseExpiryNanos the monotonic time after which the post must not be sent
+ * @param leaseExpiryNanos gives any thread the monotonic time after which the post must not be sent, which each renewal of the lease defers
  */
 public record EndpointBatch(
-        int participantId, MachineSettings settings, int site, long leaseExpiryNanos, List<Line> lines) {
+        int participantId, MachineSettings settings, int site, LongSupplier leaseExpiryNanos, List<Line> lines) {
     /** A post is overdue after this time without a response. Its connection may be dead, so its calls are posted once more. */
     public static final long REPEAT_DELAY_NANOS = 1_000_000_000;
 

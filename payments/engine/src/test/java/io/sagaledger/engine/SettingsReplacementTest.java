@@ -56,7 +56,7 @@ class SettingsReplacementTest {
 
         createEnvironment()
                 .postCalls(
-                        new EndpointBatch(participantId, machine.getSettings(), 0, Long.MAX_VALUE, List.of(line)),
+                        new EndpointBatch(participantId, machine.getSettings(), 0, () -> Long.MAX_VALUE, List.of(line)),
                         outcomeMapper -> outcomes.add(outcomeMapper.apply(line)),
                         _ -> {});
 

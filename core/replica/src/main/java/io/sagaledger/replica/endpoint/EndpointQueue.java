@@ -5,8 +5,12 @@ import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Batches, paces and retries the calls to one participant's endpoint. */
@@ -69,7 +73,7 @@ final class EndpointQueue {
     private long nextRoundRobinNanos = Long.MIN_VALUE;
     private int purgeSize = MIN_PURGE_SIZE;
     /**
-     * An endpoint may refuse every post that has a certain call. After a failure, resumed calls are therefore posted apart from new
+     * An endpoint may refuse every post that has a certain call. Calls that have failed are therefore posted apart from new
      * ones, and in numbers that halve with each failure, until that call delays no other.
      */
     private int resumedCallLimit = Integer.MAX_VALUE;
@@ -109,11 +113,10 @@ final class EndpointQueue {
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ScheduledCall> calls = new ArrayList<>();
-            boolean separating = resumedCallLimit < MAX_NEW_CALLS_PER_POST;
-            int resumedBytes = separating && !lastPostHadNewCalls && !newCalls.isEmpty()
+            int resumedBytes = !lastPostHadNewCalls && !newCalls.isEmpty()
                     ? 0
                     : takeResumedCalls(Math.min(maxResumedCalls, resumedCallLimit), calls);
-            lastPostHadNewCalls = !separating || calls.isEmpty();
+            lastPostHadNewCalls = calls.isEmpty() || calls.getFirst().failureCount() == 0;
             if (lastPostHadNewCalls) {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             }
@@ -225,12 +228,14 @@ final class EndpointQueue {
     }
 
     private void postCalls(List<ScheduledCall> calls) {
-        long leaseExpiryNanos = Long.MAX_VALUE;
+        Set<CallOwner> owners = Collections.newSetFromMap(new IdentityHashMap<>());
         List<EndpointBatch.Line> lines = new ArrayList<>(calls.size());
         for (ScheduledCall call : calls) {
-            leaseExpiryNanos = Math.min(leaseExpiryNanos, call.owner().getLeaseExpiryNanos());
+            owners.add(call.owner());
             lines.add(call.createLine());
         }
+        LongSupplier leaseExpiryNanos = () ->
+                owners.stream().mapToLong(CallOwner::getLeaseExpiryNanos).min().orElseThrow();
         openPostCount++;
         MachineSettings settings = calls.getFirst().owner().getSettings();
         var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);

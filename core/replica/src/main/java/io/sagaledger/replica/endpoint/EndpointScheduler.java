@@ -30,7 +30,8 @@ public final class EndpointScheduler {
     /** Queues the {@code calls} that earlier owners left, to be sent under the resumption budget. */
     public void resumeCalls(CallOwner owner, List<EndpointCall> calls) {
         for (EndpointCall call : calls) {
-            getQueue(call).addResumedCall(new ScheduledCall(owner, call));
+            // A notice may be one that the endpoint always refuses. As a failed call, it shares no post with a request.
+            getQueue(call).addResumedCall(new ScheduledCall(owner, call, false, call.isNotice() ? 1 : 0));
         }
     }
 

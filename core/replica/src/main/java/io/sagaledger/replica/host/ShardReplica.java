@@ -89,7 +89,9 @@ final class ShardReplica implements ReplicaView {
 
     private ShardState state;
     private EntryApplier applier;
-    private GroupStatus status = GroupStatus.INITIAL;
+    /** The thread that posts endpoint calls reads its lease. */
+    private volatile GroupStatus status = GroupStatus.INITIAL;
+
     private long publishedSettingsVersion = -1;
     private boolean serving;
     private boolean installing;

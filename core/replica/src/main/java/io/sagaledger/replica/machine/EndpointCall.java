@@ -11,4 +11,7 @@ public interface EndpointCall {
 
     /** Returns an upper bound of the bytes that the call adds to a post. */
     int estimateBytes();
+
+    /** Returns whether no payment waits for the answer. */
+    boolean isNotice();
 }

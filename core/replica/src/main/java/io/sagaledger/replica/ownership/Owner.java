@@ -99,7 +99,8 @@ final class Owner implements CallOwner {
 
     @Override
     public long getLeaseExpiryNanos() {
-        return ports.replica().getGroupStatus().leaseExpiryNanos();
+        GroupStatus status = ports.replica().getGroupStatus();
+        return status.term() == epoch ? status.leaseExpiryNanos() : Long.MIN_VALUE;
     }
 
     @Override
@@ -114,8 +115,7 @@ final class Owner implements CallOwner {
 
     @Override
     public boolean hasLease() {
-        GroupStatus status = ports.replica().getGroupStatus();
-        return status.term() == epoch && context.getNowNanos() < status.leaseExpiryNanos();
+        return context.getNowNanos() < getLeaseExpiryNanos();
     }
 
     /** Queues {@code forwarded} until the end of the cycle at most, so that the cache misses of several key checks overlap. */

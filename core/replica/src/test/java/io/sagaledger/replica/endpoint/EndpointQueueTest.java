@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,10 +21,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EndpointQueueTest {
     private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
 
+    private static final long LEASE_NANOS = 400_000_000;
+
     private record Call(int participantId, int number, int getEndpointIndex, int estimateBytes)
             implements EndpointCall {
         Call(int participantId, int number) {
             this(participantId, number, 0, 100);
+        }
+
+        @Override
+        public boolean isNotice() {
+            return number < 0;
         }
     }
 
@@ -50,7 +58,8 @@ class EndpointQueueTest {
 
     private final CallOwner owner = Stubs.createStub(CallOwner.class, (method, _) -> switch (method) {
         case "isActive", "hasLease", "isPending" -> true;
-        case "getEpoch", "getLeaseExpiryNanos" -> Long.MAX_VALUE;
+        case "getEpoch" -> Long.MAX_VALUE;
+        case "getLeaseExpiryNanos" -> nowNanos + LEASE_NANOS;
         case "addInternalWrite" -> writeCount++;
         default -> null;
     });
@@ -70,6 +79,14 @@ class EndpointQueueTest {
         posts.getFirst().onResponse().accept(_ -> new EndpointBatch.Outcome(true, write));
 
         assertThat(writeCount).isEqualTo(1);
+    }
+
+    @Test
+    void extendsTheLeaseOfAPostWhileItsConnectionOpens() {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(700);
+
+        assertThat(posts.getFirst().batch().leaseExpiryNanos().getAsLong()).isEqualTo(nowNanos + LEASE_NANOS);
     }
 
     @Test
@@ -196,6 +213,23 @@ class EndpointQueueTest {
         }
 
         assertThat(deliveredCount).isGreaterThan(14_000);
+    }
+
+    @Test
+    void deliversRequestsBesideInheritedNoticesThatTheEndpointRefuses() {
+        scheduler.resumeCalls(
+                owner,
+                IntStream.range(0, 2_000)
+                        .<EndpointCall>mapToObj(index -> new Call(1, 19 - index))
+                        .toList());
+        List<EndpointCall> deliveredCalls = new ArrayList<>();
+        for (int number = 20; number < 120; number++) {
+            scheduler.addNewCall(owner, new Call(1, number));
+            deliveredCalls.addAll(serveRefusingNegativeNumbers(10));
+        }
+        deliveredCalls.addAll(serveRefusingNegativeNumbers(1_000));
+
+        assertThat(deliveredCalls).hasSize(120);
     }
 
     @Test

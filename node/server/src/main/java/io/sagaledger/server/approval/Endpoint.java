@@ -208,9 +208,9 @@ final class Endpoint extends AbstractChannelPoolHandler {
             return;
         }
         FullHttpRequest request = createRequest(post.batch(), channel.alloc());
-        if (System.nanoTime() >= post.batch().leaseExpiryNanos()) {
+        if (System.nanoTime() >= post.batch().leaseExpiryNanos().getAsLong()) {
             request.release();
-            // Opening a distant connection outlasts every lease, so the repeated post must find this one in the pool.
+            // The connection has just worked, so the repeated post can use it.
             channel.attr(ORIGIN).set(new Origin(channel.attr(ORIGIN).get().address(), poolGeneration));
             post.result().completeExceptionally(new LeaseExpiredException());
             return;

@@ -120,7 +120,7 @@ class ApprovalPosterTest {
                                 participant,
                                 ApprovalRole.PAYEE,
                                 1,
-                                Long.MAX_VALUE,
+                                () -> Long.MAX_VALUE,
                                 List.of(new ApprovalBatch.Line(task, 9))))
                         .join())
                 .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.DECLINED, "AC04")));
@@ -400,7 +400,7 @@ class ApprovalPosterTest {
                 new Settings.Participant(1, participant, url, "secret"),
                 ApprovalRole.PAYER,
                 1,
-                leaseExpiryNanos,
+                () -> leaseExpiryNanos,
                 List.of(line));
     }
 }

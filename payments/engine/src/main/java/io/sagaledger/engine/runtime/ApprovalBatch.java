@@ -4,15 +4,20 @@ import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One post to an approval endpoint.
  *
- * @param leaseExpiryNanos the monotonic time after which the post must not be sent
+ * @param leaseExpiryNanos gives any thread the monotonic time after which the post must not be sent, which each renewal of the lease defers
  */
 public record ApprovalBatch(
-        Settings.Participant participant, ApprovalRole role, int site, long leaseExpiryNanos, List<Line> lines) {
+        Settings.Participant participant,
+        ApprovalRole role,
+        int site,
+        LongSupplier leaseExpiryNanos,
+        List<Line> lines) {
     /** A task with the epoch that fences it. */
     public record Line(ApprovalTask task, long epoch) {}
 

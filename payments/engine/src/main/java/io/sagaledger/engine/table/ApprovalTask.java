@@ -61,6 +61,7 @@ public record ApprovalTask(
                         transfer.getKind(), transfer.getCurrencyNumber(), transfer.getReason(), transfer.getDetails()));
     }
 
+    @Override
     public boolean isNotice() {
         return type != Type.REQUEST;
     }

@@ -209,7 +209,8 @@ final class ReplicationChecker {
     }
 
     void checkApprovalCall(SimulatedNode node, ApprovalBatch batch) {
-        long expiryNanos = node.getClock().toSchedulerNanos(batch.leaseExpiryNanos());
+        long expiryNanos =
+                node.getClock().toSchedulerNanos(batch.leaseExpiryNanos().getAsLong());
         for (ApprovalBatch.Line line : batch.lines()) {
             Group group = groups.get(line.task().id().shard());
             boolean leased = group.leadersByTerm.getOrDefault(line.epoch(), NodeIds.NONE) == node.getId()
