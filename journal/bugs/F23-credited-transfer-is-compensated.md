@@ -34,9 +34,9 @@ holds of its shard are released late too. They cannot be captured after their de
 
 A model acting as an independent tester showed that this cost also followed an ordinary reboot with a site away, if one more machine stayed down: no hold expired, a freeze got 503, and so did the retry of a
 completed transfer. The wait without a timeout now applies only after a forced generation, or after two generations within one suspension, because the first may have been forced. Any other waits for 4 s, as in 0.3.0.
-A stored key is answered before the check. What remains is [F85](F85-unreconciled-peer-delays-timers.md).
+A stored key is answered before the check. [F85](F85-unreconciled-peer-delays-timers.md) removes the remaining cost from level 4.
 
-A generation that a node of 0.3.0 or a restore started does not record whether it was forced, and is treated as either. `releasesHoldsAfterAReboot...`, `freezesAnAccountAfterAReboot...` and
+A generation that a node of 0.3.0 started does not record whether it was forced, and is treated as either. `releasesHoldsAfterAReboot...`, `freezesAnAccountAfterAReboot...` and
 `answersTheRetryOfACompletedTransfer...` failed before this change, and `completesCreditedTransferAfterAForcedRecoveryAndAReboot` guards the case of two generations.
 
 ## Tests

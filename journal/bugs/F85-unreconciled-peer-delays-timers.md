@@ -1,6 +1,6 @@
 # F85: After a forced recovery, one unavailable shard delays other holds and freezes
 
-Found by a model acting as an independent tester. It is open, and is the cost of [F23's fix](F23-credited-transfer-is-compensated.md).
+Found by a model acting as an independent tester. It was the cost of [F23's fix](F23-credited-transfer-is-compensated.md).
 
 ## How it shows
 
@@ -11,10 +11,23 @@ account can still pay. A group's leg waits for every shard.
 
 The log entry that fires timers cannot skip one, and a freeze compensates all of its account's undecided sagas in one step. Ending such a saga early could compensate a transfer that was credited.
 
-## Left to try
+## Fix
 
-Make the wait part of the replicated state, at a feature level, so that the timers and the freeze skip only the dependent sagas.
+From level 4, `AwaitedPeers` makes the wait replicated state. A forced generation adds every account shard, a resumption removes one, and any other generation changes nothing. The activation of the level adds the peers that
+the owner awaited until then.
 
-## Test
+- An overdue saga that depends on an awaited peer loses its timer, and gets it back at the resumption. All other timers fire.
+- A freeze applies at once. Its abort of a dependent saga is stored, and is applied at the resumption unless the saga was credited.
+- A leg depends on the shards of its group, or outside the coordinator's shard on that shard and its payee's.
 
-`ForcedRecoveryScenarioTest.releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard` is expected to fail.
+The state starts from the channels and not from the jump of the epoch, because a restore jumps without a reconciliation that would end the wait.
+
+## Cost and limits
+
+Each resumption of an awaited peer scans the sagas once. A transfer that was credited in lost entries completes after the freeze of its payer, as one that is `crediting` does. A release of a participant's holds still gets 503 if one
+of them depends on an awaited peer. Until the upgrade is finalized, the bug remains.
+
+## Tests
+
+`ForcedRecoveryScenarioTest.releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard`. In `DeferredAbortScenarioTest`: `freezesAccountWhoseTransferAwaitsAnUnreachableShard`,
+`expiresGroupWithoutAnAccountOnAnUnreachableShard` and `completesHoldWhoseAcceptanceWasLostAtLevel3`.

@@ -19,6 +19,7 @@ import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
+import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.GroupReconciler;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -78,7 +79,10 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         prefetcher = new Prefetcher(state);
         creditRepeater = new CreditRepeater(state, history);
         reconciler = new PaymentReconciler(
-                state, engine, creditRepeater, new GroupReconciler(state, groups::repeatMessages));
+                state,
+                engine,
+                creditRepeater,
+                new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups));
     }
 
     @Override
@@ -205,7 +209,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public void applyTimers(long epoch, int maxCount) {
         if (!context.fenceDecision(epoch)) {
-            engine.expireOverdueSagas(maxCount);
+            engine.expireOverdueSagas(maxCount, new DeferredAborts(state)::isAwaitingPeers);
             groups.applyLocalMessages();
         }
     }

@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.runtime.ApprovalBatch;
@@ -55,8 +54,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
 class ForcedRecoveryScenarioTest {
@@ -528,7 +525,6 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F85", withExceptions = MultipleFailuresError.class)
     void releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard() {
         createHoldToIntactShard();
         long payer = scenario.createAccount(0);
@@ -537,8 +533,7 @@ class ForcedRecoveryScenarioTest {
 
         scenario.runFor(30 * SECOND);
 
-        long balance = scenario.getBalance("s3n1", payer);
-        assertAll(() -> assertThat(balance).isEqualTo(Scenario.OPENING_BALANCE));
+        assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
     }
 
     private void createHoldToIntactShard() {

@@ -2,6 +2,8 @@ package io.sagaledger.replica.channel;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.Generations;
+import io.sagaledger.replica.machine.ChannelReconciler;
 
 /**
  * Where one shard suspended its channels with a peer, after either of them started a generation.
@@ -72,6 +74,12 @@ public record ChannelPosition(
      */
     public boolean showsLoss(ChannelPosition peer) {
         return contradictsSender(peer) || peer.contradictsSender(this);
+    }
+
+    /** A position has only the newest generation, so any earlier one within the same suspension counts as forced. */
+    public boolean mayFollowForcedRecovery(ChannelReconciler reconciler) {
+        return generation > 0
+                && (Generations.isForced(generation) || reconciler.countGenerationsSince(divergenceMillis) > 1);
     }
 
     private boolean contradictsSender(ChannelPosition sender) {

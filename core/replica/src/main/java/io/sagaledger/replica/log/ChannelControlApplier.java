@@ -34,6 +34,7 @@ record ChannelControlApplier(
         if (resumption.local().showsLoss(resumption.peer())) {
             machine.getChannelReconciler().applyChannelReset(resumption.peerShard());
         }
+        machine.getChannelReconciler().applyResumption(resumption.peerShard());
         if (channels.getSuspensions().findSuspendedPeer(0) < 0) {
             machine.getChannelReconciler().applyCompletion();
         }

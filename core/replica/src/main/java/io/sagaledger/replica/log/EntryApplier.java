@@ -10,7 +10,9 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.channel.ChannelControl;
+import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineProtocol;
@@ -19,6 +21,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies committed entries to a {@link ShardState}. It decodes several commands before it applies them, so that their cache misses overlap. */
@@ -88,6 +91,7 @@ public final class EntryApplier implements EntrySink {
         state.beginEntry(entry);
         if (Generations.startsGeneration(previous.term(), entry.term())) {
             channels.startGeneration(shard, entry.term(), previous.timeMillis());
+            awaitPeers(position -> Generations.isForced(position.generation()));
         }
         try {
             decoder.decodeEntry(entry.payload(), this);
@@ -106,7 +110,20 @@ public final class EntryApplier implements EntrySink {
         flushCommands();
         if (level > machine.getFeatureLevel()) {
             checkSupported(level);
+            boolean tracksPeers = machine.getFeatureLevel() >= FeatureLevel.LEVEL_4;
             machine.activateFeatureLevel(level);
+            awaitPeers(position -> !tracksPeers && position.mayFollowForcedRecovery(machine.getChannelReconciler()));
+        }
+    }
+
+    /** Lets the machine await the suspended peers whose position satisfies {@code filter}. */
+    private void awaitPeers(Predicate<ChannelPosition> filter) {
+        ChannelSuspensions suspensions = channels.getSuspensions();
+        for (int peer = suspensions.findSuspendedPeer(0); peer >= 0; peer = suspensions.findSuspendedPeer(peer + 1)) {
+            ChannelPosition position = suspensions.getPosition(peer);
+            if (filter.test(position)) {
+                machine.getChannelReconciler().awaitPeer(peer, position.generation());
+            }
         }
     }
 

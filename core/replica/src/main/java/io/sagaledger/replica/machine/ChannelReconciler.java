@@ -45,6 +45,17 @@ public interface ChannelReconciler {
     /** Sends again whatever needs an answer, because every unapplied message from and to {@code peerShard} has been discarded. */
     void applyChannelReset(int peerShard);
 
+    /** Returns whether the machine itself defers the timers and aborts that an awaited peer could contradict, as it does from level 4. */
+    boolean defersAborts();
+
+    /** Awaits {@code peerShard}, which is suspended since the forced {@code generation} or earlier. It has no effect unless {@link #defersAborts}. */
+    void awaitPeer(int peerShard, long generation);
+
+    boolean isAwaited(int peerShard);
+
+    /** Follows each resumption and its {@link #applyChannelReset}, and ends the wait for {@code peerShard}. */
+    void applyResumption(int peerShard);
+
     /** Follows the resumption of the last suspended channel, whether or not anything was lost. */
     void applyCompletion();
 }

@@ -1,7 +1,5 @@
 package io.sagaledger.replica.ownership;
 
-import io.sagaledger.consensus.Generations;
-import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -30,17 +28,15 @@ final class ReconciliationGuard {
         int firstPeer = suspensions.findSuspendedPeer(0);
         generation = firstPeer < 0 ? 0 : suspensions.getPosition(firstPeer).generation();
         for (int peer = firstPeer; generation > 0 && peer >= 0; peer = suspensions.findSuspendedPeer(peer + 1)) {
-            requiredPeers.set(peer, mayFollowForcedRecovery(suspensions.getPosition(peer)));
+            requiredPeers.set(
+                    peer,
+                    getReconciler().defersAborts()
+                            ? getReconciler().isAwaited(peer)
+                            : suspensions.getPosition(peer).mayFollowForcedRecovery(getReconciler()));
             unreconciledPeers.set(peer, requiredPeers.get(peer) || generation == epoch);
         }
         firstDeadlineMillisByPeer =
                 unreconciledPeers.isEmpty() ? new long[0] : getReconciler().findFirstDependentDeadlines(generation);
-    }
-
-    /** A position has only the newest generation, so any earlier one within the same suspension counts as forced. */
-    private boolean mayFollowForcedRecovery(ChannelPosition position) {
-        return Generations.isForced(generation)
-                || getReconciler().countGenerationsSince(position.divergenceMillis()) > 1;
     }
 
     /** Returns whether the wait for a peer has ended since the previous call. After the timeout, only the required peers are awaited. */
@@ -59,10 +55,11 @@ final class ReconciliationGuard {
         return !unreconciledPeers.isEmpty() && getReconciler().needsFindings(write, generation, unreconciledPeers::get);
     }
 
-    /** Timers fire in deadline order, so one that must wait delays all others. */
+    /** Timers fire in deadline order, so one that must wait delays all others, unless the machine skips it. */
     boolean blocksTimers(long nowMillis) {
         return !unreconciledPeers.isEmpty()
                 && unreconciledPeers.stream()
+                        .filter(peer -> !getReconciler().isAwaited(peer))
                         .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS);
     }
 

@@ -184,6 +184,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a shard defers each abort that a peer's findings could contradict. Otherwise its owner delays all timers, and freezes. */
+    public boolean defersAborts() {
+        return isAtLeast(LEVEL_4);
+    }
+
     // Identifiers
 
     /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */

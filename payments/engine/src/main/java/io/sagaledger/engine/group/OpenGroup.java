@@ -43,12 +43,12 @@ public record OpenGroup(
             return reason == null ? null : Reason.GROUP_FAILED;
         }
 
-        private void writeTo(ByteWriter writer) {
+        void writeTo(ByteWriter writer) {
             writer.writeNullableCode(reason);
             writer.writeSignedVarLong(failedLegIndex);
         }
 
-        private static Outcome readFrom(ByteReader reader) {
+        static Outcome readFrom(ByteReader reader) {
             return new Outcome(reader.readNullableCode(Reason.CODES), (int) reader.readSignedVarLong());
         }
     }

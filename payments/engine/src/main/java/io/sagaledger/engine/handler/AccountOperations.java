@@ -5,6 +5,7 @@ import io.sagaledger.engine.history.EntryQuery;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.IssuanceClaim;
 import io.sagaledger.engine.message.QuotaId;
+import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
@@ -258,7 +259,13 @@ final class AccountOperations {
 
     private void endApprovingSagas(long account, Reason reason) {
         if (context.getRules().endsApprovalsInSlotOrder()) {
-            state.sagas.forEachApprovingSaga(account, saga -> engine.compensateSaga(saga, reason));
+            var aborts = new DeferredAborts(state);
+            state.sagas.forEachApprovingSaga(account, saga -> {
+                // A leg that awaits its peers ends by its coordinator's decision, like one that has voted.
+                if (!saga.getDefinition().isLeg() || !aborts.isAwaitingPeers(saga)) {
+                    aborts.abortSaga(engine, saga, reason);
+                }
+            });
             groups.abortVotedLegs(account, reason);
             return;
         }

@@ -4,6 +4,7 @@ import io.sagaledger.engine.group.Branch;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.UnconfirmedLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -164,8 +165,12 @@ final class GroupBranches {
             boolean voted = saga.isWaitingFor(StepKind.AWAIT_DECISION);
             if (abortReason != null && (voted || saga.isBeforePivot())) {
                 boolean overdue = state.context.getTimeMillis() >= saga.getDeadlineMillis();
-                engine.compensateSaga(
-                        saga, overdue && abortReason == Reason.GROUP_FAILED ? Reason.EXPIRED : abortReason);
+                if (abortReason == Reason.GROUP_FAILED) {
+                    new DeferredAborts(state).abortSaga(engine, saga, overdue ? Reason.EXPIRED : abortReason);
+                } else {
+                    // The branch closes, and the retry of its lost group starts the leg again.
+                    engine.compensateSaga(saga, abortReason);
+                }
             } else if (voted) {
                 engine.continueSaga(saga, StepResult.Progress.DONE);
             }

@@ -7,6 +7,7 @@ import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.SurvivingLegs;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.GroupLeg;
@@ -100,14 +101,27 @@ final class GroupCoordinator {
         }
         OpenGroup group = previous.withStatuses(report.legs()).withOpenedShard(sourceShard);
         state.groups.putGroup(group);
-        OpenGroup.Outcome outcome = group.outcome() == null ? findOutcome(previous, group, report.legs()) : null;
-        if (outcome != null) {
-            group = decideGroup(group, outcome);
+        if (group.outcome() == null) {
+            group = decideGroup(group, findOutcome(previous, group, report.legs()));
         }
+        endGroupIfComplete(group);
+        if (group.outcome() == null && group.hasAllLegIds() && !previous.hasAllLegIds()) {
+            notifyWaiters(getUndecidedStatus(group));
+        }
+    }
+
+    /** Decides the groups whose lost commit a peer has reported, or whose abort has waited for that peer. */
+    void resumeGroups() {
+        for (OpenGroup group : state.groups.listGroups()) {
+            if (group.outcome() == null) {
+                endGroupIfComplete(decideGroup(group, null));
+            }
+        }
+    }
+
+    private void endGroupIfComplete(OpenGroup group) {
         if (group.outcome() != null && group.findLegIndex(legState -> !legState.isTerminal()) == NO_LEG) {
             endGroup(group, group.outcome());
-        } else if (group.outcome() == null && group.hasAllLegIds() && !previous.hasAllLegIds()) {
-            notifyWaiters(getUndecidedStatus(group));
         }
     }
 
@@ -154,7 +168,12 @@ final class GroupCoordinator {
         }
     }
 
-    private OpenGroup decideGroup(OpenGroup undecided, OpenGroup.Outcome outcome) {
+    /** Returns {@code undecided} if it gets no outcome yet. */
+    private OpenGroup decideGroup(OpenGroup undecided, OpenGroup.@Nullable Outcome proposed) {
+        OpenGroup.Outcome outcome = new DeferredAborts(state).selectOutcome(undecided, proposed);
+        if (outcome == null) {
+            return undecided;
+        }
         OpenGroup group = undecided.withOutcome(outcome);
         state.groups.putGroup(group);
         var decision = new GroupMessage.Decision(group.id(), outcome.getLegReason());

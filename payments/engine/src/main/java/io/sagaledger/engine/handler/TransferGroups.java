@@ -107,4 +107,11 @@ public final class TransferGroups {
         branches.resumeBranches(peerShard);
         applyLocalMessages();
     }
+
+    /** See {@link GroupCoordinator#resumeGroups}. */
+    public void resumeGroups() {
+        applyLocalMessages();
+        coordinator.resumeGroups();
+        applyLocalMessages();
+    }
 }

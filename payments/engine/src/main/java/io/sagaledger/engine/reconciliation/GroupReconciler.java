@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
 /** Tells a coordinator or a branch of the commits that it has lost and that its peer remembers, before their messages are repeated. */
-public record GroupReconciler(MachineState state, IntConsumer messageRepeater) {
+public record GroupReconciler(MachineState state, IntConsumer messageRepeater, Runnable groupResumer) {
     /** Returns the start of the oldest open group, any of whose legs can have ended without a report. */
     long selectStartMillis() {
         return state.groups.listGroups().stream()

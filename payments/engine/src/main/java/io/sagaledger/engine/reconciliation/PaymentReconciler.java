@@ -235,6 +235,33 @@ public final class PaymentReconciler implements ChannelReconciler {
     }
 
     @Override
+    public boolean defersAborts() {
+        return context.getRules().defersAborts();
+    }
+
+    @Override
+    public void awaitPeer(int peerShard, long generation) {
+        if (defersAborts() && !involvesControlShard(peerShard)) {
+            state.awaitedPeers.addPeer(peerShard, generation);
+        }
+    }
+
+    @Override
+    public boolean isAwaited(int peerShard) {
+        return state.awaitedPeers.containsPeer(peerShard);
+    }
+
+    @Override
+    public void applyResumption(int peerShard) {
+        if (isAwaited(peerShard)) {
+            state.awaitedPeers.removePeer(peerShard, () -> {
+                new DeferredAborts(state).resumeSagas(engine);
+                groups.groupResumer().run();
+            });
+        }
+    }
+
+    @Override
     public void applyCompletion() {
         state.settings.applyVersionJump();
     }

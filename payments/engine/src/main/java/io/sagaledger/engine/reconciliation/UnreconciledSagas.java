@@ -7,6 +7,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -20,6 +21,7 @@ import io.sagaledger.replica.machine.ChannelReconciler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,9 @@ record UnreconciledSagas(MachineState state, long generation) {
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update
             when update.status() != null && update.status() != AccountStatus.OPEN ->
-                listUndecidedSagas(update.account()).stream().anyMatch(saga -> dependsOn(saga, isUnreconciled));
+                listUndecidedSagas(update.account()).stream()
+                        .anyMatch(saga ->
+                                dependsOn(saga, isUnreconciled.and(peer -> !state.awaitedPeers.containsPeer(peer))));
             case ReleaseHolds release -> hasDependentHold(release.participant(), isUnreconciled);
             default -> false;
         };
@@ -84,18 +88,34 @@ record UnreconciledSagas(MachineState state, long generation) {
         return found[0];
     }
 
-    private boolean dependsOn(@Nullable Saga saga, IntPredicate isUnreconciled) {
+    boolean dependsOn(@Nullable Saga saga, IntPredicate isUnreconciled) {
         return saga != null && streamPeers(saga).anyMatch(isUnreconciled);
     }
 
-    /** Returns the shards that can know more of {@code saga} than this one. Any account shard can know the commit of a group. */
+    boolean precedesGeneration(TransferId id) {
+        return id.sequence() <= generation * MachineState.SEQUENCES_PER_MILLISECOND;
+    }
+
+    /** Returns the shards that can know more of {@code saga} than this one. */
     private IntStream streamPeers(Saga saga) {
-        if (saga.getSequence() > generation * MachineState.SEQUENCES_PER_MILLISECOND) {
+        if (!precedesGeneration(saga.getId())) {
             return IntStream.empty();
         }
-        return saga.getDefinition().isLeg()
-                ? IntStream.range(0, state.context.getSharding().shardCount())
-                : IntStream.of(getShard(saga.getPayee()));
+        return saga.getDefinition().isLeg() ? streamLegPeers(saga) : IntStream.of(getShard(saga.getPayee()));
+    }
+
+    /** A coordinator that defers no abort acts on the end of any leg, and any account shard can know its commit. */
+    private IntStream streamLegPeers(Saga leg) {
+        if (!state.context.getRules().defersAborts()) {
+            return IntStream.range(0, state.context.getSharding().shardCount());
+        }
+        TransferId groupId =
+                Objects.requireNonNull(leg.getDetails().attributes().group()).groupId();
+        OpenGroup group = groupId.shard() == state.context.getShard() ? state.groups.findGroup(groupId) : null;
+        return group == null
+                ? IntStream.of(groupId.shard(), getShard(leg.getPayee()))
+                : OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
+                        .mapToInt(Integer::intValue);
     }
 
     private int getShard(long account) {

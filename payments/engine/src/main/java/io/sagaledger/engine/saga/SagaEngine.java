@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs sagas through the steps of their definitions, and compensates them in reverse. It knows no particular step. */
@@ -102,13 +103,18 @@ public final class SagaEngine {
         return overdue;
     }
 
-    public void expireOverdueSagas(int maxCount) {
+    /** Stops the timer of each overdue saga that satisfies {@code isDeferred}, and compensates the others. */
+    public void expireOverdueSagas(int maxCount, Predicate<Saga> isDeferred) {
         for (int count = 0; count < maxCount; count++) {
             Saga saga = sagas.findOverdue();
             if (saga == null) {
                 return;
             }
-            compensateSaga(saga, Reason.EXPIRED);
+            if (isDeferred.test(saga)) {
+                sagas.setTimer(saga, Long.MAX_VALUE);
+            } else {
+                compensateSaga(saga, Reason.EXPIRED);
+            }
         }
     }
 

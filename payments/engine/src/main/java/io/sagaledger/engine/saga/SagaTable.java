@@ -206,6 +206,12 @@ public final class SagaTable {
                 : null;
     }
 
+    /** Moves the timer of {@code saga}, which is before its pivot, without a change of its deadline. */
+    public void setTimer(Saga saga, long timeMillis) {
+        deadlines.remove(saga.slot);
+        deadlines.add(saga.slot, timeMillis);
+    }
+
     /** Visits, in activation order, the sagas that are not held and satisfy {@code filter}. {@code action} may end its saga. */
     public void forEachActiveSaga(StepFilter filter, Consumer<Saga> action) {
         for (int slot : activeSagas.listSlots()) {

@@ -14,6 +14,7 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.context.SettingsChannel;
+import io.sagaledger.engine.group.AwaitedPeers;
 import io.sagaledger.engine.group.GroupOutbox;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.group.LegTracker;
@@ -73,6 +74,7 @@ public final class MachineState {
     public final FeeFlows sentFees = new FeeFlows();
     public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
+    public final AwaitedPeers awaitedPeers;
     public final GroupTable groups;
     public final GroupOutbox groupOutbox;
     public final LegTracker legs;
@@ -116,6 +118,7 @@ public final class MachineState {
         quotaPools = new QuotaPools(context, settings);
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
+        awaitedPeers = new AwaitedPeers(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
@@ -248,6 +251,7 @@ public final class MachineState {
         if (context.getRules().endsGroupsOnSuspension()) {
             writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
         }
+        awaitedPeers.writeTo(writer);
         if (context.getRules().recountsIssuance()) {
             allowance.writeBorrowedCurrencies(writer);
             getIssuancePools().forEach(pool -> pool.writeRecount(writer));
@@ -304,6 +308,7 @@ public final class MachineState {
             if (state.context.getRules().endsGroupsOnSuspension()) {
                 state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
             }
+            state.awaitedPeers.restore(reader);
             if (state.context.getRules().recountsIssuance()) {
                 state.allowance.restoreBorrowedCurrencies(reader);
                 state.getIssuancePools().forEach(pool -> pool.restoreRecount(reader));

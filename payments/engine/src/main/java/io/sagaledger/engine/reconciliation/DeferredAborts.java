@@ -1,0 +1,82 @@
+package io.sagaledger.engine.reconciliation;
+
+import io.sagaledger.engine.group.Branch;
+import io.sagaledger.engine.group.OpenGroup;
+import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** After a forced recovery, defers the abort of a saga or group until the peers that can know its lost credit or commit have reported. */
+public record DeferredAborts(MachineState state) {
+    public boolean isAwaitingPeers(Saga saga) {
+        return !state.awaitedPeers.isEmpty() && getUnreconciled().dependsOn(saga, state.awaitedPeers::containsPeer);
+    }
+
+    /** Compensates {@code saga} now, or once its peers have reported that it was not credited. */
+    public void abortSaga(SagaEngine engine, Saga saga, Reason reason) {
+        if (isAwaitingPeers(saga)) {
+            state.awaitedPeers.deferSagaAbort(saga.getId(), reason);
+        } else {
+            engine.compensateSaga(saga, reason);
+        }
+    }
+
+    /** Applies the aborts and restarts the timers of the sagas that no longer wait. */
+    void resumeSagas(SagaEngine engine) {
+        for (int slot = 1; slot < state.sagas.getSlotLimit(); slot++) {
+            Saga saga = state.sagas.findBySlot(slot);
+            if (saga == null || isAwaitingPeers(saga)) {
+                continue;
+            }
+            Reason reason = state.awaitedPeers.findSagaAbort(saga.getId());
+            if (reason != null && (saga.isBeforePivot() || saga.isWaitingFor(StepKind.AWAIT_DECISION))) {
+                engine.compensateSaga(saga, reason);
+            } else if (saga.isBeforePivot() && saga.getDeadlineMillis() <= state.context.getTimeMillis()) {
+                state.sagas.setTimer(saga, saga.getDeadlineMillis());
+            }
+        }
+    }
+
+    /** Returns the outcome that the undecided {@code group} gets now in place of {@code proposed}, or null if it stays undecided. */
+    public OpenGroup.@Nullable Outcome selectOutcome(OpenGroup group, OpenGroup.@Nullable Outcome proposed) {
+        if (!getUnreconciled().precedesGeneration(group.id())) {
+            return proposed;
+        }
+        if (hasLostCommit(group)) {
+            return OpenGroup.Outcome.COMMIT;
+        }
+        OpenGroup.Outcome deferred = state.awaitedPeers.findGroupAbort(group.id());
+        OpenGroup.Outcome outcome = deferred == null ? proposed : deferred;
+        if (outcome == null
+                || outcome.reason() == null
+                || OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
+                        .noneMatch(state.awaitedPeers::containsPeer)) {
+            return outcome;
+        }
+        state.awaitedPeers.deferGroupAbort(group.id(), outcome);
+        return null;
+    }
+
+    /** Returns whether a leg has passed the commit of {@code group}, and every other leg can still follow. */
+    private boolean hasLostCommit(OpenGroup group) {
+        Branch branch = state.groups.findBranch(group.id());
+        List<TransferState> legStates = Stream.concat(
+                        group.legStatuses().values().stream(),
+                        branch == null ? Stream.empty() : branch.listStatuses().stream())
+                .map(LegStatus::state)
+                .toList();
+        return !legStates.contains(TransferState.COMPENSATED)
+                && (legStates.contains(TransferState.CREDITING) || legStates.contains(TransferState.COMPLETED));
+    }
+
+    private UnreconciledSagas getUnreconciled() {
+        return new UnreconciledSagas(state, state.awaitedPeers.getGeneration());
+    }
+}
