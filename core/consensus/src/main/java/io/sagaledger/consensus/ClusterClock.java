@@ -27,6 +27,9 @@ final class ClusterClock {
     /** The published time runs at the full rate between updates. Continuing from an entry with that lead would cancel the slew. */
     private static final long MAX_PUBLISHED_LEAD_MILLIS = 20;
 
+    /** A smaller lead can be a sampling error, and ends within 10 s. */
+    private static final long MAX_UNSHARED_LEAD_MILLIS = 500;
+
     /** Clocks within this distance agree. */
     private static final long MAX_SKEW_MILLIS = 2_000;
 
@@ -81,6 +84,14 @@ final class ClusterClock {
             anchorLogMillis = timeMillis - MAX_PUBLISHED_LEAD_MILLIS;
             anchorNanos = time.getNanos();
         }
+    }
+
+    /** Returns the time that continues from the logs, if it is far enough ahead of the wall time for other nodes to need it. */
+    OptionalLong findLeadingLogMillis() {
+        long logMillis = getSlewedLogMillis();
+        return logMillis - getWallMillis() > MAX_UNSHARED_LEAD_MILLIS
+                ? OptionalLong.of(logMillis)
+                : OptionalLong.empty();
     }
 
     private long getSlewedLogMillis() {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -382,6 +383,18 @@ public final class ConsensusNode implements ConsensusCommands {
                 : replica.getState()
                         .log
                         .countBytes(afterIndex, replica.getState().getCommitIndex());
+    }
+
+    /** Returns this node's log time while a log keeps it ahead of the wall time. No wall clock affects the value, except through an entry. */
+    public OptionalLong findLeadingLogMillis() {
+        node.time.readClock();
+        return node.clusterClock.findLeadingLogMillis();
+    }
+
+    /** Continues log time from {@link #findLeadingLogMillis} of another node, if that is later. */
+    public void observeLogTime(long timeMillis) {
+        node.time.readClock();
+        node.clusterClock.observeLogTime(timeMillis);
     }
 
     public ClockStatus getClockStatus() {

@@ -14,6 +14,7 @@ import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.ClockOffsetFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.adapter.LogLeadReporter;
 import io.sagaledger.server.adapter.QueuedConsensusCommands;
 import io.sagaledger.server.adapter.QueuedConsensusListener;
 import io.sagaledger.server.adapter.QueuedStorageListener;
@@ -160,6 +161,14 @@ final class NodeReplicas {
                     context.transport.getSpareBytesPerSecond(),
                     context.transport.getDialingPeers());
             threads.consensus.postTask(state -> state.setTransportStatus(status));
+        });
+        var leadReporter = new LogLeadReporter(
+                node,
+                (peer, frame) -> context.transport.sendFrame(peer, Lane.CONSOLE, LogLeadReporter.REPORT_WORKER, frame));
+        threads.scheduleTask(LogLeadReporter.INTERVAL, () -> {
+            int activeLevel = context.featureLevel.getLevel();
+            var nodes = context.membership.getMap().nodes();
+            threads.consensus.postTask(state -> leadReporter.reportLead(state, activeLevel, nodes));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         threads.scheduleTask(

@@ -64,6 +64,8 @@ public final class FrameDispatcher implements FrameReceiver {
             case CONSOLE -> {
                 if (worker == RequestReporter.REPORT_WORKER) {
                     requestWindow.queueReport(payload);
+                } else if (worker == LogLeadReporter.REPORT_WORKER) {
+                    queueFrame(threads.consensus, payload, node -> LogLeadReporter.applyReport(node, payload));
                 } else if (worker == OperatorTokenExchange.EXCHANGE_WORKER) {
                     operatorTokens.onFrame(sourceNode, payload);
                 } else {

@@ -1,0 +1,27 @@
+# F116: A lead of log time was not shared between nodes
+
+Found by a model acting as an independent tester. Fixed from level 4 on.
+
+## How it showed
+
+Three clocks were an hour ahead for 3 s. Afterwards some shards led by an hour and others by nothing. Every freeze of an account on the former got 503 at half of the nodes, and 20 of 72 groups expired early.
+A node that was added later refused all account updates. That would have lasted 20 hours.
+
+## Cause
+
+`ClusterClock` learned a lead only from the logs on its own node, and frames carry only wall time. An update's deadline comes from the gateway's clock and a leg's from the coordinator's, and the shard compares both with its own log time.
+
+## Fix
+
+While a node's log time leads by more than 500 ms, `LogLeadReporter` sends it to every node twice a second, and they continue from it as from an entry. Only the time that continues from a log is sent, so a wrong wall clock cannot spread this way.
+The receiver starts 20 ms lower, so the reports cannot hold each other up.
+
+The cost is that the lead now reaches every shard, including those that logged nothing during the fault, and ends their retention early too. Any traffic or audit during the fault did that already.
+
+## What remains
+
+Before level 4 no report is sent, because 0.3.0 would take it for a latency histogram, and its consensus frames reject further bytes.
+
+## Tests
+
+`LogLeadReporterTest`, of which `sharesALeadBeforeLevel4` is expected to fail.
