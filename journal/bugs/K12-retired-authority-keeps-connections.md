@@ -13,12 +13,11 @@ Both ends of a session keep the chain of its latest handshake (`PeerAuthenticati
 That alone would end every session of a correct change of authority, all together and for longer than a lease. So after each reload a dialer opens a second connection, which resumes the session, and only then gives up the first.
 The acceptor thus knows the new certificate before the old authority is retired. A dialer ends an untrusted session if no such handshake has succeeded within 3 s. No frame changed.
 
-An expired certificate ends its sessions at the peer's next reload, such as its own renewal, and not at the expiry. The certificates from `init` all expire in the same second, so a timer would stop a cluster that
-the docs promise to keep connected.
+A chain is verified as of its handshake, so an expiry ends no session. The certificates from `init` all expire in the same second, and the docs promise that the cluster then stays connected, also during its renewal.
 
-Cost: one handshake per link and reload, and data that was in flight is sent again. On five nodes with WAN delays, a renewal and a change of authority changed no owner and failed none of 405 transfers, whose slowest took 1.17 s instead of 0.61 s. For 20 s part of the traffic travels as datagrams. A renewal after an expiry separates the renewed nodes from the others until those are renewed too.
+Cost: one handshake per link and reload, and data that was in flight is sent again. On five nodes with WAN delays, a renewal and a change of authority changed no owner and failed none of 405 transfers, whose slowest took 1.17 s instead of 0.61 s. For 20 s part of the traffic travels as datagrams.
 A dialer of 0.3.0 does not renew its connections, so it reconnects when the authority is retired.
 
 ## Tests
 
-In `PeerTransportTest`: `endsTheSessionOfADialerWhoseAuthorityWasRetired`, `endsTheSessionToAnAcceptorWhoseAuthorityWasRetired`, `endsTheSessionOfAnExpiredCertificateAtTheNextReload` and `keepsTheSessionThroughAChangeOfAuthority`.
+In `PeerTransportTest`: `endsTheSessionOfADialerWhoseAuthorityWasRetired`, `endsTheSessionToAnAcceptorWhoseAuthorityWasRetired`, `keepsTheSessionOfAnExpiredCertificateUntilItsAuthorityIsRetired` and `keepsTheSessionThroughAChangeOfAuthority`.

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ final class PeerAuthentication {
     private final @Nullable Supplier<PeerTls> currentTls;
     private final @Nullable PeerTls handshakeTls;
     private final List<X509Certificate> peerChain;
+    private final Instant handshakeTime = Instant.now();
     private @Nullable PeerTls verifiedTls;
     private boolean trusted = true;
 
@@ -46,11 +48,11 @@ final class PeerAuthentication {
         return currentTls != null && !currentTls.get().equals(verifiedTls);
     }
 
-    /** Verifies the peer's chain once per reload, so that an expiry alone ends no session. */
+    /** Verifies the peer's chain once per reload, as of the handshake, so that an expiry ends no session. */
     boolean isTrusted() {
         if (currentTls != null && needsVerification()) {
             verifiedTls = currentTls.get();
-            trusted = verifiedTls.trustsChain(peerChain);
+            trusted = verifiedTls.trustsChain(peerChain, handshakeTime);
         }
         return trusted;
     }

@@ -9,10 +9,15 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateParsingException;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManagerFactory;
@@ -56,21 +61,25 @@ public final class PeerTls {
         return acceptorContext.newHandler(allocator);
     }
 
-    boolean trustsChain(List<X509Certificate> chain) {
-        return !chain.isEmpty() && findVerificationFailure(authorities, chain).isEmpty();
+    boolean trustsChain(List<X509Certificate> chain, Instant time) {
+        return !chain.isEmpty()
+                && findVerificationFailure(authorities, chain, time).isEmpty();
     }
 
-    /** Returns why a handshake with {@code authorities} would refuse {@code chain} now. */
+    /** Returns why a handshake with {@code authorities} would refuse {@code chain} at {@code time}. */
     public static Optional<String> findVerificationFailure(
-            List<X509Certificate> authorities, List<X509Certificate> chain) {
+            List<X509Certificate> authorities, List<X509Certificate> chain, Instant time) {
         try {
             KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
             for (X509Certificate authority : authorities) {
                 anchors.setCertificateEntry(Certificates.computeFingerprint(authority), authority);
             }
-            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(anchors);
+            var parameters = new PKIXBuilderParameters(anchors, new X509CertSelector());
+            parameters.setRevocationEnabled(false);
+            parameters.setDate(Date.from(time));
+            TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+            factory.init(new CertPathTrustManagerParameters(parameters));
             ((X509TrustManager) factory.getTrustManagers()[0])
                     .checkClientTrusted(
                             chain.toArray(X509Certificate[]::new),

@@ -260,7 +260,7 @@ class PeerTransportTest {
     }
 
     @Test
-    void endsTheSessionOfAnExpiredCertificateAtTheNextReload() throws Exception {
+    void keepsTheSessionOfAnExpiredCertificateUntilItsAuthorityIsRetired() throws Exception {
         CertificateAuthority authority = new CertificateAuthority("test");
         TlsIdentity identity = authority
                 .issueCredentials("node1", "localhost", Duration.ofSeconds(4))
@@ -274,7 +274,12 @@ class PeerTransportTest {
         assertThat(dialer.isConnected(ACCEPTOR)).isTrue();
 
         acceptorTls.set(createTls(authority, "node2"));
+        for (int sampleIndex = 0; sampleIndex < 20; sampleIndex++) {
+            Thread.sleep(50);
+            assertThat(dialer.isConnected(ACCEPTOR)).isTrue();
+        }
 
+        acceptorTls.set(createTls(new CertificateAuthority("next"), "node2"));
         waitUntil(() -> !dialer.isConnected(ACCEPTOR));
     }
 

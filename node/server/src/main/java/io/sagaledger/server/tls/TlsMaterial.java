@@ -92,7 +92,7 @@ record TlsMaterial(List<X509Certificate> authorities, TlsIdentity peer, TlsIdent
 
     /** Verifies the chain as a peer does. */
     private Optional<String> findVerificationFailure() {
-        return PeerTls.findVerificationFailure(authorities, peer.chain())
+        return PeerTls.findVerificationFailure(authorities, peer.chain(), Instant.now())
                 .map(failure -> "peers cannot verify tls.certificate: " + failure);
     }
 
