@@ -8,3 +8,15 @@ Found by the developers, in runs of the suite.
 | `BandwidthScenarioTest` | The timeout of queued writes, [fixed earlier](../columnar-entries.md) but run with one seed | Seeds 1 to 8 pass, and its expected failure fails in all. A seed is deterministic, so the suite keeps one. |
 | `--base-port 0` | A range was reserved only while its command or its nodes ran, and the lowest free one is assigned first. A cluster that started after another's `dev down` therefore took its ports, and the next `dev up` of that one failed. `DistributionIT` has such an interval. | Stopping a cluster leaves a link to its directory in the temporary directory, and its range is skipped while the link leads to a cluster. `LocalClusterTest.assignsNoPortOfAStoppedCluster` failed without that. A cluster with an explicit `--base-port` can still take any port. |
 | `ForcedRecoveryTest` | It could call a node that had logged its blocked recovery and did not listen yet. It never failed. | It waits for `/healthz`. |
+
+## Not reproduced
+
+No output of these failures was kept. The tests are unchanged, and each passed once on four cores beside eight busy loops.
+
+| Test | What is known |
+|---|---|
+| `NodeTest.answersOpenRequestBeforeGracefulStopEnds` | [A pause of the JVM for 1 s](../design-review.md#two-test-failures-on-a-loaded-host) gives the same 504, which the API permits. Such a pause would still fail it. |
+| `ReverseProxyTest` | [A race inside Caddy](K7-proxies-hide-truncated-responses.md), which is rarer now but not closed. The run had only nginx and HAProxy. |
+| `JavaClientTest`'s pause case, `TutorialTest` | Inferred causes were fixed earlier: a request that preceded the SIGSTOP, and an endpoint that did not listen yet. |
+| `ClientCommandsTest.managesAccounts` | Nothing |
+| `DistributionIT.runsTheDemo` | The run was of `demo` itself, which passed four times beside 16 busy loops. Its check of the owners reads one status, so a change of owner at that moment would fail it. That was not observed. |
