@@ -14,3 +14,10 @@ an eighth of it is declined, and the share of the heap is that participant's too
 bank that exceeds the limit is still declined with `AB08`.
 
 **Test.** `PayeeApprovalTest.asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit`.
+
+## Second attempt
+
+A model acting as an independent tester showed that a steady bank with 600 payments/s and 2 KB of metadata reached that eighth, because the bulk sender's notices delayed its own: up to 572 of 12,000 were declined.
+The share is now half of the limit until the endpoint has four times the limit, and none was declined in two runs. The same test covers the thresholds.
+
+A bank that sends several times as much can still reach its share behind a bulk sender. The whole limit for each bank would end that, but would let one offline endpoint fill a shard's heap.

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PayeeApprovalTest {
@@ -228,18 +229,24 @@ class PayeeApprovalTest {
         assertThat(cluster.getTransfer(startTransfer("asked")).state()).isEqualTo(TransferState.APPROVING);
     }
 
-    @Test
-    void asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit() {
+    /** The amounts are percentages of the endpoint's limit. */
+    @ParameterizedTest
+    @CsvSource({"100,0,APPROVING", "100,35,APPROVING", "100,55,COMPENSATED", "400,15,COMPENSATED"})
+    void asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit(
+            int bulkPercent, int otherPercent, TransferState expectedState) {
         Principal other = cluster.createParticipant("other", null);
         long otherPayer = TestCluster.findAccountId(0, 500);
         cluster.createAccount(otherPayer, "other", 0);
-        cluster.runSaga(createRequest("funding", otherPayer, 5, false));
-        exceedNoticeByteLimit();
+        cluster.runSaga(createRequest("funding", otherPayer, 10_000, false));
+        startApprovals(other, otherPayer, otherPercent);
+        startApprovals(sender, PAYER, bulkPercent);
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
 
         var transfer = (Response.Transfer) cluster.submitRequest(
                 other, new CreateTransfer(otherPayer, "key", SAME_SHARD_PAYEE, 1, TIMEOUT_MILLIS, null, false, true));
 
-        assertThat(transfer.state()).isEqualTo(TransferState.APPROVING);
+        assertThat(transfer.state()).isEqualTo(expectedState);
         assertThat(cluster.getTransfer(startTransfer("refused")).reasonCode()).isEqualTo("AB08");
     }
 
@@ -328,17 +335,25 @@ class PayeeApprovalTest {
     }
 
     private void exceedNoticeByteLimit() {
+        startApprovals(sender, PAYER, 100);
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+    }
+
+    /** Starts transfers whose notices will take at least {@code limitPercent} of the limit of bytes. */
+    private void startApprovals(Principal principal, long payer, int limitPercent) {
         var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
         cluster.applyEntry(0, replica -> {
-            for (int index = 0; index < OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT / 2_500; index++) {
+            for (int index = 0;
+                    index < OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT / 2_500 * limitPercent / 100;
+                    index++) {
                 replica.machine.applyWrite(
-                        sender,
-                        createRequest("key" + index, SAME_SHARD_PAYEE, 1, false).withOptions(null, attributes),
+                        principal,
+                        new CreateTransfer(payer, "key" + index, SAME_SHARD_PAYEE, 1, TIMEOUT_MILLIS, null, false, true)
+                                .withOptions(null, attributes),
                         false);
             }
         });
-        cluster.advanceTime(TIMEOUT_MILLIS);
-        cluster.expireSagas();
     }
 
     private void setUrls(String participant, String approvalUrl, String creditApprovalUrl) {

@@ -34,7 +34,12 @@ public final class OutcomeNotices {
     public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
 
     /** Beyond the limits of a credit endpoint, each payer's participant may still have this fraction of them. */
-    private static final int PAYER_SHARE_DIVISOR = 8;
+    private static final int PAYER_SHARE_DIVISOR = 2;
+
+    /** From this multiple of the limits the share is smaller, which bounds the notices of an endpoint that stays offline. */
+    private static final int LARGE_BACKLOG_FACTOR = 4;
+
+    private static final int LARGE_BACKLOG_SHARE_DIVISOR = 8;
 
     /** The heap of a notice without its details. It is part of the feature level, because it decides which writes are refused. */
     private static final int ROW_BYTES = 96;
@@ -136,8 +141,12 @@ public final class OutcomeNotices {
     /** Returns whether the payments of {@code payerParticipantId} have caused a large part of a credit endpoint's backlog. */
     public boolean exceedsPayerShare(int payerParticipantId, int payeeParticipantId) {
         long pairId = toPairId(payerParticipantId, payeeParticipantId);
-        return countsByPair.get(pairId) >= MAX_COUNT_PER_ENDPOINT / PAYER_SHARE_DIVISOR
-                || detailBytesByPair.get(pairId) >= MAX_DETAIL_BYTES_PER_ENDPOINT / PAYER_SHARE_DIVISOR;
+        int endpointId = toEndpointId(ApprovalRole.PAYEE, payeeParticipantId);
+        boolean isBacklogLarge = counts.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_COUNT_PER_ENDPOINT
+                || detailBytes.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_DETAIL_BYTES_PER_ENDPOINT;
+        int divisor = isBacklogLarge ? LARGE_BACKLOG_SHARE_DIVISOR : PAYER_SHARE_DIVISOR;
+        return countsByPair.get(pairId) >= MAX_COUNT_PER_ENDPOINT / divisor
+                || detailBytesByPair.get(pairId) >= MAX_DETAIL_BYTES_PER_ENDPOINT / divisor;
     }
 
     /** Returns the part of {@link #getBytes} of a credit endpoint that the payments of {@code payerParticipantId} have caused. */
