@@ -8,8 +8,7 @@ Admitted in [transfer-groups.md](../transfer-groups.md), [channel-reconciliation
 A cursor of 0.1.0 has no checksum, so new transfers at its offsets were skipped. It now gets 400 once any shard has started a generation, even one that lost nothing. Opening a
 stream with such a cursor costs one audit. `ReleasedCursorTest` shows it.
 
-A newer cursor has one checksum for all shards, and none if retention has deleted the 256 bytes before any of its offsets. Such a cursor is not checked. That was
-read in the code and not run. A checksum per shard needs a format that the gateways of 0.3.0 refuse.
+A newer cursor went unchecked after some deletions; see [F94](F94-deletion-disables-cursor-check.md).
 
 ## Three parts that no fix can remove
 

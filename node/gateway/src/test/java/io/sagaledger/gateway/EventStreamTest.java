@@ -214,6 +214,23 @@ class EventStreamTest extends GatewayTestBase {
                 .containsExactly("after recovery");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksTheOtherShardsOfACursorAtTheRetentionBoundary(boolean issuedAfterDeletion) throws Exception {
+        addEvent(0, "lost");
+        String earlierCursor = readEndCursor();
+        // Shard 1 has no checksum, because retention has deleted the bytes before its offset.
+        backend.override = request ->
+                request instanceof ListEvents list && list.shard() == 1 ? new Response.EventPage(List.of(), 1) : null;
+        String cursor = issuedAfterDeletion ? readEndCursor() : earlierCursor;
+        assertThat(getOpeningStatus(cursor)).isEqualTo(200);
+
+        backend.events.getFirst().removeLast();
+        addEvent(0, "after recovery");
+
+        assertCursorRefused(cursor, "forced recovery");
+    }
+
     @Test
     void firstCursorOfStreamWithoutCursorExpires() throws Exception {
         addEventsToAllShards(3);

@@ -10,6 +10,7 @@ import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.stream.IntStream;
@@ -20,30 +21,49 @@ import org.jspecify.annotations.Nullable;
  * A position in the event stream. Histories are equal on all replicas, so a cursor is valid at any site of its cluster.
  *
  * @param offsets the next history offset of every shard
- * @param historyChecksum combines the checksums of the bytes before {@code offsets}, or is {@code UNKNOWN_CHECKSUM}
+ * @param historyChecksums element {@code i} combines the checksums of the bytes before the offsets of the shards that equal {@code i} modulo its length. It is
+ *     {@code UNKNOWN_CHECKSUM} if retention has deleted any of those bytes.
  * @param predatesGenerations whether this cluster issued the cursor in a format without a checksum, so that any generation can have replaced what it covers
  */
-record EventCursor(long[] offsets, int historyChecksum, boolean predatesGenerations) {
-    private static final int FORMAT_VERSION = 3;
+record EventCursor(long[] offsets, int[] historyChecksums, boolean predatesGenerations) {
+    private static final int FORMAT_VERSION = 4;
 
-    /** The released version, which has no {@code historyChecksum}. */
+    /** Has one checksum for all shards. Gateways without feature level 4 read no later version. */
+    private static final int SINGLE_CHECKSUM_FORMAT_VERSION = 3;
+
+    /** Keeps the cursor of the largest cluster within the limit of a request line. */
+    private static final int MAX_CHECKSUM_COUNT = 64;
+
+    /** The released version, which has no checksum of the history. */
     private static final int LEVEL1_FORMAT_VERSION = 2;
 
     /** The offset of the first record that a shard ever writes. */
     private static final long FIRST_OFFSET = 1;
 
     /** {@code shardChecksums} are those of the pages that end at {@code offsets}. */
-    static EventCursor create(long[] offsets, int[] shardChecksums) {
-        boolean known = Arrays.stream(shardChecksums).noneMatch(checksum -> checksum == UNKNOWN_CHECKSUM);
-        return new EventCursor(offsets, known ? Arrays.hashCode(shardChecksums) | 1 : UNKNOWN_CHECKSUM, false);
+    static EventCursor create(long[] offsets, int[] shardChecksums, int featureLevel) {
+        int count = featureLevel < FeatureLevel.LEVEL_4 ? 1 : Math.min(offsets.length, MAX_CHECKSUM_COUNT);
+        return new EventCursor(offsets, combineChecksums(shardChecksums, count), false);
+    }
+
+    private static int[] combineChecksums(int[] shardChecksums, int count) {
+        int[] combined = new int[count];
+        Arrays.setAll(combined, index -> {
+            int[] checksums = IntStream.iterate(index, shard -> shard < shardChecksums.length, shard -> shard + count)
+                    .map(shard -> shardChecksums[shard])
+                    .toArray();
+            boolean known = Arrays.stream(checksums).noneMatch(checksum -> checksum == UNKNOWN_CHECKSUM);
+            return known ? Arrays.hashCode(checksums) | 1 : UNKNOWN_CHECKSUM;
+        });
+        return combined;
     }
 
     String encodeCursor(HistoryOrigin origin) {
         ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
+        writer.writeByte(historyChecksums.length == 1 ? SINGLE_CHECKSUM_FORMAT_VERSION : FORMAT_VERSION);
         writer.writeString(origin.clusterId());
         writer.writeVarLongs(offsets);
-        writer.writeInt(historyChecksum);
+        Arrays.stream(historyChecksums).forEach(writer::writeInt);
         writer.writeInt(computeChecksum(writer.getArray(), writer.size()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
@@ -55,9 +75,13 @@ record EventCursor(long[] offsets, int historyChecksum, boolean predatesGenerati
             int version = reader.readByte();
             String issuerId = reader.readString();
             long[] offsets = reader.readVarLongs();
-            int historyChecksum = version == LEVEL1_FORMAT_VERSION ? UNKNOWN_CHECKSUM : reader.readInt();
+            int[] historyChecksums =
+                    new int[version == FORMAT_VERSION ? Math.min(offsets.length, MAX_CHECKSUM_COUNT) : 1];
+            Arrays.setAll(
+                    historyChecksums, _ -> version == LEVEL1_FORMAT_VERSION ? UNKNOWN_CHECKSUM : reader.readInt());
             int expectedChecksum = computeChecksum(reader.getArray(), reader.getPosition());
-            boolean intact = (version == FORMAT_VERSION || version == LEVEL1_FORMAT_VERSION)
+            boolean intact = version >= LEVEL1_FORMAT_VERSION
+                    && version <= FORMAT_VERSION
                     && reader.readInt() == expectedChecksum
                     && !reader.hasRemaining();
             if (!intact
@@ -72,17 +96,19 @@ record EventCursor(long[] offsets, int historyChecksum, boolean predatesGenerati
             // history is certain to skip nothing.
             Arrays.setAll(offsets, shard -> Math.max(offsets[shard], FIRST_OFFSET));
             return new EventCursor(
-                    offsets, historyChecksum, version == LEVEL1_FORMAT_VERSION && issuerId.equals(origin.clusterId()));
+                    offsets, historyChecksums, version == LEVEL1_FORMAT_VERSION && issuerId.equals(origin.clusterId()));
         } catch (IllegalArgumentException | MalformedDataException exception) {
             throw createViolation();
         }
     }
 
     /** Returns whether other records now precede the same offsets, as they can after a forced recovery that lost writes. */
-    boolean hasDivergedFrom(EventCursor current) {
-        return historyChecksum != UNKNOWN_CHECKSUM
-                && current.historyChecksum != UNKNOWN_CHECKSUM
-                && historyChecksum != current.historyChecksum;
+    boolean hasDivergedFrom(int[] shardChecksums) {
+        int[] current = combineChecksums(shardChecksums, historyChecksums.length);
+        return IntStream.range(0, current.length)
+                .anyMatch(index -> historyChecksums[index] != UNKNOWN_CHECKSUM
+                        && current[index] != UNKNOWN_CHECKSUM
+                        && historyChecksums[index] != current[index]);
     }
 
     /** Beyond the backup, equal offsets denote different events in the source cluster and the restored one. */

@@ -176,7 +176,8 @@ final class EventStream implements ExchangeListener {
 
     private void sendCursor() {
         lastCursorTick = tick;
-        String cursor = EventCursor.create(offsets, checksums)
+        String cursor = EventCursor.create(
+                        offsets, checksums, context.gateway().backend().getFeatureLevel())
                 .encodeCursor(context.gateway().config().historyOrigin());
         sendLine(START_WITH_CURSOR, output -> output.writeWithGenerator(json -> json.writeString(cursor)));
     }

@@ -140,7 +140,7 @@ final class EventStreamOpener {
         if (IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
             return Fields.createViolation(Field.CURSOR, "is ahead of the history");
         }
-        return resumedCursor.hasDivergedFrom(EventCursor.create(startOffsets, startChecksums))
+        return resumedCursor.hasDivergedFrom(startChecksums)
                 ? Fields.createViolation(
                         Field.CURSOR, "covers writes that a forced recovery lost; use an earlier cursor or none")
                 : null;
