@@ -27,3 +27,11 @@ because it checked and held the amount of the request before it released the res
 
 The retry now checks the funds and the limits for the credited amount and its fee, and holds only those, so its account entries have no `release`. Its record keeps the amount of the request.
 The test is `LossTest.needsOnlyTheCapturedAmountAndItsFeeForTheRetryOfAHold`.
+
+## Third attempt
+
+Found by a model acting as an independent tester. Statements and exports derive an entry's fee from the amount in its transfer's record, so the `hold` entry of such a retry had a fee of -4,943.
+
+The entry alone cannot tell the two kinds of hold apart, because the captured amount and its fee can exceed the requested amount. A flag would add a column to every stored transfer. The retry now records no `accept`
+step, which it never had, and `TransferRecord.toTerms` takes the captured amount for a completed hold without one. The retry of a leg likewise has no `commit` step.
+The test is `LossTest.showsTheFeeInTheEntriesOfARetriedHold`.

@@ -165,6 +165,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public void applyMessage(int sourceShard, MachineMessage message) {
+        state.peerLead.recordMessage((Message) message);
         switch ((Message) message) {
             case StepRequest request -> engine.applyRequest(sourceShard, request);
             case Message.ForStep reply -> engine.applyReply(sourceShard, (StepReply) reply);

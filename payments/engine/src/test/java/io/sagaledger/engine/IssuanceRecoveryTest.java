@@ -94,8 +94,8 @@ class IssuanceRecoveryTest {
 
     private long readIssuedAmount() {
         return ((Response.Audit) cluster.queryCut(new GetAudit(true)))
-                .currencies()
-                .get("EUR")
-                .issued();
+                .currencies().values().stream()
+                        .mapToLong(Response.Audit.Totals::issued)
+                        .sum();
     }
 }

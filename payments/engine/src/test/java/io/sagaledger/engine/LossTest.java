@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.step.SagaDefinitions;
@@ -23,9 +24,11 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferTerms;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
@@ -108,6 +111,24 @@ class LossTest {
         cluster.assertBalances(PAYER, 0, 0);
         cluster.assertBalances(PAYEE, 1_030, 0);
         assertThat(readLosses().count()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {30, 899})
+    void showsTheFeeInTheEntriesOfARetriedHold(long capturedAmount) {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
+        CreateTransfer hold = createRequest("key", PAYEE, 900, true);
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(new AcceptHold(cluster.runSaga(hold).id(), capturedAmount));
+        recoverCluster(rollback);
+
+        TransferId id = cluster.runSaga(hold).id();
+
+        TransferTerms terms = TransferRecords.findById(cluster.getOwner(PAYER_SHARD).history, id)
+                .toTerms();
+        assertThat(((Response.EntryPage) cluster.submitRequest(new ListEntries(PAYER, 2, 0, true))).entries())
+                .extracting(entry -> terms.addDetails(PAYER, entry).details().fee())
+                .containsExactly(2L, 2L);
     }
 
     @Test

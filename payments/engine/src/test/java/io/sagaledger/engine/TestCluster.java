@@ -58,6 +58,7 @@ final class TestCluster {
 
     private static final long TICK_MILLIS = 50;
 
+    private final long[] leadMillisByShard = new long[SHARDING.getGroupCount()];
     private final List<TestReplica> owners = createReplicas(true);
     private final List<TestReplica> followers = createReplicas(false);
     private final int entriesPerRestart;
@@ -127,6 +128,12 @@ final class TestCluster {
 
     void advanceTime(long millis) {
         timeMillis += millis;
+    }
+
+    /** Puts the log time of {@code shard} ahead of the others'. */
+    void addLead(int shard, long millis) {
+        leadMillisByShard[shard] += millis;
+        applyEntry(shard, _ -> {});
     }
 
     void changeOwners() {
@@ -201,7 +208,7 @@ final class TestCluster {
             follower.restartFromSnapshot();
         }
         for (TestReplica replica : List.of(owner, follower)) {
-            replica.machine.beginEntry(timeMillis, (int) (epoch % 5), epoch);
+            replica.machine.beginEntry(timeMillis + leadMillisByShard[shard], (int) (epoch % 5), epoch);
             command.accept(replica);
         }
         assertThat(describeState(follower.machine)).isEqualTo(describeState(owner.machine));

@@ -30,7 +30,7 @@ public interface ChannelReconciler {
     /** Returns, by peer, the log time from which a timer could contradict that peer's findings, or {@link #END_OF_TIME}. */
     long[] findFirstDependentDeadlines(long generation);
 
-    /** Returns where the first window starts if one of the shards may have lost its entries after {@code divergenceMillis}. */
+    /** Returns where the first window starts if one of the shards may have lost its entries after {@code divergenceMillis}. Only the machine interprets it. */
     long selectStartMillis(int peerShard, long divergenceMillis);
 
     /** Describes what this shard did for {@code peerShard} in a window of bounded size from {@code startMillis}. The supplier runs on the apply thread. */

@@ -174,6 +174,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a step request has its sender's log time, and a reconciliation allows for the lead that a shard has observed. */
+    public boolean measuresPeerLead() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether an issuance pool is computed again from the shards' totals after a recovery. */
     public boolean recountsIssuance() {
         return isAtLeast(LEVEL_4);

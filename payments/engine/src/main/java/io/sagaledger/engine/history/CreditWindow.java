@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The window ends early if it would have too many. Used by one task, off the apply thread.
  */
 public final class CreditWindow {
-    /** Exceeds the difference between the log times of two shards. */
+    /** Exceeds the difference between the log times of two shards, unless a clock fault has caused a {@code PeerLead}. */
     public static final long TIME_MARGIN_MILLIS = 60_000;
 
     private static final int MAX_CREDIT_COUNT = 10_000;
@@ -55,11 +55,17 @@ public final class CreditWindow {
         return window;
     }
 
-    /** Reads the completed transfers of {@code shard} to {@code payeeShard}. One can settle long after its credit, so this reads to the end. */
+    /** Reads the completed transfers of {@code shard} to {@code payeeShard}. One can settle long after its credit, so this reads to the end, from this shard's time {@code scanMillis}. */
     public static CreditWindow readSettledCredits(
-            HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
+            HistoryReader history,
+            Sharding sharding,
+            int shard,
+            int payeeShard,
+            long startMillis,
+            long endMillis,
+            long scanMillis) {
         var window = new CreditWindow(startMillis, endMillis);
-        history.visitRecords(TimeSearch.findOffsetBefore(history, startMillis - TIME_MARGIN_MILLIS), (_, stored) -> {
+        history.visitRecords(TimeSearch.findOffsetBefore(history, scanMillis), (_, stored) -> {
             if (TransferRecords.isTransfer(stored)) {
                 TransferRecord transfer = TransferRecords.readTransfer(shard, stored);
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);

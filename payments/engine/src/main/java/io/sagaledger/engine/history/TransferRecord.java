@@ -264,11 +264,14 @@ public class TransferRecord {
     }
 
     public final TransferTerms toTerms() {
+        // Only the retry of a missing debit completes a hold without an accept, and it holds just the captured amount.
+        boolean heldCapturedAmount =
+                getKind() == TransferKind.HOLD && getState() == TransferState.COMPLETED && !hasStep(Step.Name.ACCEPT);
         return new TransferTerms(
                 getId(),
                 getPayer(),
                 getPayee(),
-                getAmount(),
+                heldCapturedAmount ? getCapturedAmount() : getAmount(),
                 getCapturedAmount(),
                 getState().isTerminal(),
                 getDetails().reference());

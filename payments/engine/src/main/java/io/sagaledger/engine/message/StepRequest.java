@@ -25,6 +25,11 @@ public record StepRequest(Row row) implements Message.ForStep {
     static final int CURRENCY = LAYOUT.addColumn();
     static final int AMOUNT = LAYOUT.addColumn();
 
+    /** Above the definition's code, that column has the sender's log time in units of {@link #TIME_UNIT_MILLIS}, or 0 before level 4. */
+    private static final int DEFINITION_BITS = 8;
+
+    private static final long TIME_UNIT_MILLIS = 16_384;
+
     public static StepRequest create(int definitionCode, Step.Name step, int slot, TransferId id) {
         Row row = LAYOUT.createRow();
         row.set(DEFINITION, definitionCode);
@@ -53,7 +58,17 @@ public record StepRequest(Row row) implements Message.ForStep {
     }
 
     public int getDefinitionCode() {
-        return row.getInt(DEFINITION);
+        return (int) (row.get(DEFINITION) & ((1 << DEFINITION_BITS) - 1));
+    }
+
+    public StepRequest setSenderMillis(long timeMillis) {
+        row.set(DEFINITION, ((timeMillis / TIME_UNIT_MILLIS) << DEFINITION_BITS) | getDefinitionCode());
+        return this;
+    }
+
+    /** Returns the sender's log time, rounded down, or 0. */
+    public long getSenderMillis() {
+        return (row.get(DEFINITION) >>> DEFINITION_BITS) * TIME_UNIT_MILLIS;
     }
 
     public Step.Name getStep() {
@@ -88,7 +103,7 @@ public record StepRequest(Row row) implements Message.ForStep {
      */
     public StepReply createReply(long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
         Row reply = StepReply.LAYOUT.createRow();
-        reply.set(StepReply.DEFINITION, row.get(DEFINITION));
+        reply.set(StepReply.DEFINITION, getDefinitionCode());
         reply.set(StepReply.STEP, row.get(STEP));
         reply.set(StepReply.GROUP_NUMBER, row.get(GROUP_NUMBER));
         reply.set(StepReply.SLOT, row.get(SLOT));

@@ -80,11 +80,15 @@ public final class PaymentReconciler implements ChannelReconciler {
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
             startMillis = Math.min(startMillis, loss.transfer().timeMillis());
         }
-        return Math.max(0, startMillis - CreditWindow.TIME_MARGIN_MILLIS);
+        startMillis = Math.max(0, startMillis - CreditWindow.TIME_MARGIN_MILLIS);
+        // The complement tells the peer that this time may be ahead of its own. Later windows start at the peer's
+        // times.
+        return context.getRules().measuresPeerLead() ? ~startMillis : startMillis;
     }
 
     @Override
-    public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long startMillis) {
+    public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long requestedMillis) {
+        long startMillis = requestedMillis < 0 ? state.peerLead.toEarliestOwnMillis(~requestedMillis) : requestedMillis;
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
             return _ ->
@@ -130,16 +134,23 @@ public final class PaymentReconciler implements ChannelReconciler {
     }
 
     @Override
-    public Function<HistoryReader, Comparison> compareEffects(int peerShard, long startMillis, byte[] description) {
+    public Function<HistoryReader, Comparison> compareEffects(int peerShard, long requestedMillis, byte[] description) {
         if (involvesControlShard(peerShard)) {
             return _ -> new Comparison(description, END_OF_TIME);
         }
-        BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter =
-                groups.createFilter(startMillis - CreditWindow.TIME_MARGIN_MILLIS);
+        long startMillis = PeerReport.readStartMillis(description);
+        long scanMillis = state.peerLead.toEarliestOwnMillis(startMillis) - CreditWindow.TIME_MARGIN_MILLIS;
+        BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter(scanMillis);
         return history -> {
             PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
             CreditWindow settled = CreditWindow.readSettledCredits(
-                    history, context.getSharding(), context.getShard(), peerShard, startMillis, report.endMillis());
+                    history,
+                    context.getSharding(),
+                    context.getShard(),
+                    peerShard,
+                    startMillis,
+                    report.endMillis(),
+                    scanMillis);
             return new Comparison(
                     new PeerReport(
                                     startMillis,

@@ -32,6 +32,10 @@ record PeerReport(
                 rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE);
     }
 
+    static long readStartMillis(byte[] report) {
+        return new ByteReader(report).readVarLong();
+    }
+
     byte[] toBytes() {
         ByteWriter writer = new ByteWriter();
         writer.writeVarLong(startMillis);

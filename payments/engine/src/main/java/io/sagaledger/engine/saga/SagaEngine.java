@@ -159,7 +159,15 @@ public final class SagaEngine {
             }
             recordStep(saga);
         }
-        skipToStep(saga, name);
+        for (int index = saga.getDefinition().getStepIndex(name);
+                saga.getStepIndex() < index;
+                saga.setStepIndex(saga.getStepIndex() + 1)) {
+            // The record shows that this saga awaited no decision, and so held only what it captures.
+            if (saga.getCurrentStep().kind() != StepKind.AWAIT_DECISION) {
+                recordStep(saga);
+            }
+        }
+        runSaga(saga);
         return null;
     }
 
@@ -259,6 +267,7 @@ public final class SagaEngine {
                         saga.getDefinition().getCode(), saga.getCurrentStep().name(), saga.slot, saga.getId())
                 .setGroupNumber(
                         saga.getDefinition().isLeg() ? stepContext.legs().getGroupNumber(saga) : 0)
+                .setSenderMillis(context.getRules().measuresPeerLead() ? context.getTimeMillis() : 0)
                 .setTerms(saga.getPayer(), saga.getPayee(), saga.getCurrencyNumber(), saga.getCapturedAmount());
     }
 

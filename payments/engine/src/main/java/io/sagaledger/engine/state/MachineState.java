@@ -34,6 +34,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.PartialReplies;
+import io.sagaledger.engine.table.PeerLead;
 import io.sagaledger.engine.table.RecentUpdates;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
@@ -74,6 +75,7 @@ public final class MachineState {
     public final FeeFlows sentFees = new FeeFlows();
     public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
+    public final PeerLead peerLead;
     public final AwaitedPeers awaitedPeers;
     public final GroupTable groups;
     public final GroupOutbox groupOutbox;
@@ -119,6 +121,7 @@ public final class MachineState {
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
         awaitedPeers = new AwaitedPeers(context);
+        peerLead = new PeerLead(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
@@ -252,6 +255,9 @@ public final class MachineState {
             writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
         }
         awaitedPeers.writeTo(writer);
+        if (context.getRules().measuresPeerLead()) {
+            peerLead.writeTo(writer);
+        }
         if (context.getRules().recountsIssuance()) {
             allowance.writeBorrowedCurrencies(writer);
             getIssuancePools().forEach(pool -> pool.writeRecount(writer));
@@ -309,6 +315,9 @@ public final class MachineState {
                 state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
             }
             state.awaitedPeers.restore(reader);
+            if (state.context.getRules().measuresPeerLead()) {
+                state.peerLead.restore(reader);
+            }
             if (state.context.getRules().recountsIssuance()) {
                 state.allowance.restoreBorrowedCurrencies(reader);
                 state.getIssuancePools().forEach(pool -> pool.restoreRecount(reader));
