@@ -20,6 +20,12 @@ Only a probable quorum omits a stalled peer, so [F17](F17-hung-disk-blocks-recov
 
 A disk that hangs for good blocks a forced recovery until the operator stops its node and repeats the command, as the runbook says. A recovering node of 0.3.0 still omits the peer.
 
+## Second attempt
+
+A model acting as an independent tester showed the same loss with a survivor on links of 0.5 Mbit/s: 13,684 of 20,000 transfers. Such a site often counts as disconnected, above all while its log is copied, and the recovery
+then finished without it. `ForcedRecovery` now omits only a site from which no frame at all has arrived for 5 s, and none since the command. A site that can send but not receive therefore blocks the recovery until it is stopped.
+A node that is still loading its data sends no frame, and is omitted; `status` shows it as unreachable.
+
 ## Tests
 
-In `GenerationTest`: `keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery` and `finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped`.
+In `GenerationTest`: `keepsTheEntriesOfASurvivorThatIsBrieflySilentAtAForcedRecovery`, `keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery` and `finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped`.

@@ -1,6 +1,6 @@
 # F88: A forced recovery that had no effect loses writes later
 
-Suspected by a model acting as an independent tester, and confirmed in the consensus tests.
+Suspected by a model acting as an independent tester, and confirmed in the consensus tests and on real processes.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The command set a flag that lasted until the recovery ended, and permitted any t
 
 ## Fix
 
-`ForcedRecovery` stores the sites that are connected at the command, and requires a reply from each. It lapses if they are too few, or if one stays away for 10 s. A recovery that is already copying its log ignores the command.
+`ForcedRecovery` requires a reply from each site that sends a frame after the command. It lapses if they are too few, or if one stays away for 10 s. A recovery that is already copying its log ignores the command.
 
 ## Cost
 

@@ -24,6 +24,7 @@ final class ConsensusLink {
 
     private long cachedSummaryVersion;
     private long receiveNanos;
+    private long arrivalNanos;
     private long dataReceiveNanos;
     private long sendNanos;
     private long dataSendNanos;
@@ -50,6 +51,7 @@ final class ConsensusLink {
      * on a link that delivers nothing else, or only very late.
      */
     boolean recordArrival(Frame frame) {
+        arrivalNanos = time.getNanos();
         Heartbeat heartbeat = frame.heartbeat();
         if (heartbeat == null) {
             dataReceiveNanos = time.getNanos();
@@ -105,6 +107,11 @@ final class ConsensusLink {
 
     long getBootNonce() {
         return newestFrameId.bootNonce();
+    }
+
+    /** Returns when the last frame arrived, even one that is no evidence that the peer works. */
+    long getArrivalNanos() {
+        return arrivalNanos;
     }
 
     long getReceiveNanos() {

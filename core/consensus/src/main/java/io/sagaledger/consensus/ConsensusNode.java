@@ -345,7 +345,7 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
-     * An operator's command: lets the recoveries in progress finish with replies from all peers that are connected now, if there
+     * An operator's command: lets the recoveries in progress finish with replies from all peers that still send frames, if there
      * are at least two. That starts a new generation, which lacks the entries that only the absent sites hold and fences their replicas.
      */
     public void forceRecovery() {

@@ -1,44 +1,54 @@
 package io.sagaledger.consensus;
 
+import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The operator's consent to recover without the sites that were absent at the time of the command, and no others. */
+/**
+ * The operator's consent to recover without the sites that have been silent since before the command. Any frame counts, because a site on a slow
+ * link is often not connected.
+ */
 final class ForcedRecovery {
-    /** A site that is absent for longer ends the consent, so that a later return of the sites cannot act on it. */
+    private static final long MIN_SILENCE_NANOS = 5_000 * Timeouts.MILLISECOND_NANOS;
+
+    /** A required site that is silent for longer ends the consent, so that a later return of the sites cannot act on it. */
     private static final long ABSENCE_TIMEOUT_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     private final RaftState state;
-    private final Set<Integer> requiredSites;
-    private long lastConnectedNanos;
+    private final long startNanos;
 
     ForcedRecovery(RaftState state) {
         this.state = state;
-        requiredSites =
-                IntStream.range(0, SITE_COUNT).filter(this::isConnected).boxed().collect(Collectors.toSet());
-        lastConnectedNanos = state.node.time.getNanos();
+        startNanos = state.node.time.getNanos();
     }
 
     /** Returns whether the recovery may finish with replies from only {@code repliedSites}. */
     boolean permitsReplies(Set<Integer> repliedSites) {
-        return repliedSites.containsAll(requiredSites);
+        return streamPeerSites()
+                .allMatch(site ->
+                        repliedSites.contains(site) || (!isRequired(site) && isSilent(site, MIN_SILENCE_NANOS)));
     }
 
-    /** Records the present connections, and returns whether the consent still applies. */
-    boolean checkConnections() {
-        if (requiredSites.stream().allMatch(this::isConnected)) {
-            lastConnectedNanos = state.node.time.getNanos();
-        }
-        return requiredSites.size() + 1 >= NodeIds.QUORUM_SIZE
-                && !state.node.time.hasElapsed(lastConnectedNanos, ABSENCE_TIMEOUT_NANOS);
+    boolean hasLapsed() {
+        return streamPeerSites()
+                                        .filter(site -> !isSilent(site, MIN_SILENCE_NANOS))
+                                        .count()
+                                + 1
+                        < QUORUM_SIZE
+                || streamPeerSites().anyMatch(site -> isRequired(site) && isSilent(site, ABSENCE_TIMEOUT_NANOS));
     }
 
-    /** Asks the link, because the summary in {@link Members} is briefly missing after the site has raised its incarnation. */
-    private boolean isConnected(int site) {
-        ConsensusLink link = state.members.getLink(site);
-        return site != state.node.site && link.isConnected() && link.getSummary(state.group) != null;
+    private boolean isRequired(int site) {
+        return state.members.getLink(site).getArrivalNanos() >= startNanos;
+    }
+
+    private boolean isSilent(int site, long durationNanos) {
+        return state.node.time.hasElapsed(state.members.getLink(site).getArrivalNanos(), durationNanos);
+    }
+
+    private IntStream streamPeerSites() {
+        return IntStream.range(0, SITE_COUNT).filter(site -> site != state.node.site);
     }
 }

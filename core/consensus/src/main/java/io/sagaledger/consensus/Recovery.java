@@ -126,7 +126,7 @@ final class Recovery {
 
     /** Sends the requests that are due and returns whether the recovery is complete. */
     boolean advancePhase() {
-        if (forced != null && !forced.checkConnections()) {
+        if (forced != null && forced.hasLapsed()) {
             forced = null;
         }
         switch (phase) {

@@ -459,4 +459,28 @@ class GenerationTest {
 
         assertAll(() -> assertThat(members.getFirst().fencedReplicas).hasSize(1));
     }
+
+    /** On a slow link, a site counts as disconnected for seconds at a time. */
+    @Test
+    void keepsTheEntriesOfASurvivorThatIsBrieflySilentAtAForcedRecovery() {
+        cluster.isolateNodes(1);
+        cluster.commitEntries(0, 20);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        cluster.checker.allowsLoss = true;
+        members.getFirst().restartWithDisk(members.getFirst().disk, DiskState.UNVERIFIED);
+        members.subList(2, 5).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
+        cluster.healNetwork();
+        cluster.runFor(6_000);
+
+        cluster.isolateNodes(0);
+        cluster.runFor(1_000);
+        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.runFor(3_000);
+        cluster.healNetwork();
+        checkProgress();
+
+        assertThat(members.getLast().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
+                .map(EntryId::of)
+                .contains(EntryId.of(acknowledged));
+    }
 }
