@@ -24,8 +24,9 @@ A disk that hangs for good blocks a forced recovery until the operator stops its
 
 A model acting as an independent tester showed the same loss with a survivor on links of 0.5 Mbit/s: 13,684 of 20,000 transfers. Such a site often counts as disconnected, above all while its log is copied, and the recovery
 then finished without it. `ForcedRecovery` now omits only a site from which no frame at all has arrived for 5 s, and none since the command. A site that can send but not receive therefore blocks the recovery until it is stopped.
-A node that is still loading its data sends no frame, and is omitted; `status` shows it as unreachable.
+A node that is still loading its data sends no frame, and is awaited while it has a session to its peers.
 
 ## Tests
 
-In `GenerationTest`: `keepsTheEntriesOfASurvivorThatIsBrieflySilentAtAForcedRecovery`, `keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery` and `finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped`.
+In `GenerationTest`: `keepsTheEntriesOfASurvivorThatIsBrieflySilentAtAForcedRecovery`, `keepsTheEntriesOfASurvivorThatLoadsItsCheckpointsDuringAForcedRecovery`,
+`keepsTheEntriesOfASurvivorWhoseDiskStallsDuringAForcedRecovery` and `finishesAForcedRecoveryOnceTheNodeWithTheHungDiskIsStopped`.

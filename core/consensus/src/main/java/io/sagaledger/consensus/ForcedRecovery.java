@@ -26,9 +26,14 @@ final class ForcedRecovery {
 
     /** Returns whether the recovery may finish with replies from only {@code repliedSites}. */
     boolean permitsReplies(Set<Integer> repliedSites) {
-        return streamPeerSites()
-                .allMatch(site ->
-                        repliedSites.contains(site) || (!isRequired(site) && isSilent(site, MIN_SILENCE_NANOS)));
+        return streamPeerSites().allMatch(site -> repliedSites.contains(site) || isAbsent(site));
+    }
+
+    /** A node that loads its checkpoints has dialed its peers, and sends no frame yet. */
+    private boolean isAbsent(int site) {
+        return !isRequired(site)
+                && isSilent(site, MIN_SILENCE_NANOS)
+                && !state.node.links.isDialing(state.members.getNodeId(site));
     }
 
     boolean hasLapsed() {

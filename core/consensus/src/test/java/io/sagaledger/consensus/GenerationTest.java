@@ -483,4 +483,28 @@ class GenerationTest {
                 .map(EntryId::of)
                 .contains(EntryId.of(acknowledged));
     }
+
+    @Test
+    void keepsTheEntriesOfASurvivorThatLoadsItsCheckpointsDuringAForcedRecovery() {
+        cluster.isolateNodes(1);
+        cluster.commitEntries(0, 20);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        cluster.checker.allowsLoss = true;
+        members.getFirst().crashProcess();
+        for (TestNode node : members.subList(2, 5)) {
+            node.restartWithDisk(new TestDisk(), DiskState.LOST);
+            node.consensus.setTransportStatus(new TransportStatus(Set.of(), Long.MAX_VALUE, Set.of(0, 1, 2, 3, 4)));
+        }
+        cluster.healNetwork();
+        cluster.runFor(6_000);
+
+        members.subList(2, 5).forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.runFor(30_000);
+        members.getFirst().startProcess();
+        checkProgress();
+
+        assertThat(members.getLast().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
+                .map(EntryId::of)
+                .contains(EntryId.of(acknowledged));
+    }
 }
