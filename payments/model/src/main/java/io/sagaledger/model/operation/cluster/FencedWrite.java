@@ -78,7 +78,7 @@ public record FencedWrite(
     @Override
     public void writeFields(ByteWriter writer) {
         write.writeTo(writer);
-        if (waitMillis > 0) {
+        if (waitMillis != 0 || deadlineMillis == WAIT_MARKER) {
             writer.writeVarLong(WAIT_MARKER);
             writer.writeVarLong(waitMillis);
         }
