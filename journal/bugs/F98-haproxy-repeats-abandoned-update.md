@@ -19,3 +19,8 @@ Cost: a client that shuts down its sending side before the response can lose tha
 ## Test
 
 `HaproxyConfigTest.doesNotRepeatARequestWhoseClientHasLeft`.
+
+## Second attempt
+
+A model acting as an independent tester showed that the backend of batches lacked the option, and still delivered an abandoned unfreeze in 5 of 5 cases. The option is now in `defaults`.
+`HaproxyConfigTest.doesNotDeliverABatchWhoseClientHasLeft` shows it.

@@ -66,10 +66,7 @@ class HaproxyConfigTest {
 
     /** Omits the lines that match {@code omittedPattern}, and those of TLS and of the other sites. */
     private void startProxy(String omittedPattern) throws Exception {
-        node = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
-        node.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        node.start();
+        startNode(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
         }
@@ -82,6 +79,12 @@ class HaproxyConfigTest {
         await().atMost(Duration.ofMinutes(1))
                 .ignoreExceptions()
                 .until(() -> sendRequest(client, port, "/readyz").join() == 200);
+    }
+
+    private void startNode(InetSocketAddress address) throws IOException {
+        node = HttpServer.create(address, 0, "/", this::handleRequest);
+        node.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        node.start();
     }
 
     @AfterEach
@@ -123,6 +126,26 @@ class HaproxyConfigTest {
         Thread.sleep(200);
 
         assertThat(repeatedPaths).containsExactly("/v1/accounts/2");
+    }
+
+    @Test
+    void doesNotDeliverABatchWhoseClientHasLeft() throws Exception {
+        startProxy(HEALTH_CHECKS);
+        InetSocketAddress nodeAddress = node.getAddress();
+        node.stop(0);
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream()
+                    .write("POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"
+                            .getBytes(StandardCharsets.UTF_8));
+            Thread.sleep(200);
+        }
+        Thread.sleep(1_000);
+        startNode(nodeAddress);
+
+        // This takes several of the proxy's intervals between connection attempts.
+        assertThat(sendRequest(client, port, "/v1/accounts/2").join()).isEqualTo(200);
+
+        assertThat(requestedPaths).containsExactly("/v1/accounts/2");
     }
 
     @Test
