@@ -38,3 +38,6 @@ Tests: `EndpointQueueTest.keepsUpWithValidCallsWhileRefusedOnesKeepArriving` and
 
 The same tester showed that a new owner posted its inherited requests together with 150 old refused notices, and the requests expired. Inherited notices now count as failed once, and a failed call shares no post with a new one.
 `EndpointQueueTest.deliversRequestsBesideInheritedNoticesThatTheEndpointRefuses` shows it.
+
+A further such tester showed that a notice which had failed alone for 5 s then always shared a post with refused ones, because each success of new calls raised the size of the repeated posts.
+Such calls now have a size limit of their own. `EndpointQueueTest.deliversACallThatHasFailedAsOftenAsTheRefusedOnesWhileNewCallsSucceed` shows it.

@@ -78,6 +78,9 @@ final class EndpointQueue {
      */
     private int resumedCallLimit = Integer.MAX_VALUE;
 
+    /** Likewise for suspect calls. The success of other calls must not raise it, or a suspect that has recovered is never posted alone. */
+    private int suspectCallLimit = 1;
+
     private boolean lastPostHadNewCalls;
 
     EndpointQueue(HostContext context, int participantId) {
@@ -113,9 +116,8 @@ final class EndpointQueue {
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ScheduledCall> calls = new ArrayList<>();
-            int resumedBytes = !lastPostHadNewCalls && !newCalls.isEmpty()
-                    ? 0
-                    : takeResumedCalls(Math.min(maxResumedCalls, resumedCallLimit), calls);
+            int resumedBytes =
+                    !lastPostHadNewCalls && !newCalls.isEmpty() ? 0 : takeResumedCalls(maxResumedCalls, calls);
             lastPostHadNewCalls = calls.isEmpty() || calls.getFirst().failureCount() == 0;
             if (lastPostHadNewCalls) {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
@@ -190,18 +192,23 @@ final class EndpointQueue {
     private int takeResumedCalls(int maxCount, List<ScheduledCall> calls) {
         if (backoffNanos == 0 && context.getNowNanos() >= nextRoundRobinNanos) {
             nextRoundRobinNanos = context.getNowNanos() + ROUND_ROBIN_INTERVAL_NANOS;
-            int byteCount = takeCalls(resumedCalls.selectRoundRobinQueue(), maxCount, MAX_POST_BYTES / 2, calls);
+            int byteCount = takeWithinLimit(resumedCalls.selectRoundRobinQueue(), maxCount, calls);
             if (!calls.isEmpty()) {
                 return byteCount;
             }
         }
         for (ArrayDeque<ScheduledCall> queue : resumedCalls.getQueues()) {
-            int byteCount = takeCalls(queue, maxCount, MAX_POST_BYTES / 2, calls);
+            int byteCount = takeWithinLimit(queue, maxCount, calls);
             if (!calls.isEmpty()) {
                 return byteCount;
             }
         }
         return 0;
+    }
+
+    private int takeWithinLimit(ArrayDeque<ScheduledCall> queue, int maxCount, List<ScheduledCall> calls) {
+        int callLimit = !queue.isEmpty() && queue.element().isSuspect() ? suspectCallLimit : resumedCallLimit;
+        return takeCalls(queue, Math.min(maxCount, callLimit), MAX_POST_BYTES / 2, calls);
     }
 
     private int getQueuedCount() {
@@ -261,6 +268,9 @@ final class EndpointQueue {
         splitsSinceSuccess = 0;
         resumedCallLimit =
                 resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());
+        if (post.calls.getFirst().isSuspect()) {
+            suspectCallLimit = Math.max(suspectCallLimit, 2 * post.calls.size());
+        }
         endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
     }
 
@@ -271,12 +281,18 @@ final class EndpointQueue {
             increaseBackoff(post);
             return;
         }
+        boolean hadSuspects = post.calls.getFirst().isSuspect();
         post.calls.replaceAll(call -> call.withFailure(post.calls.size() == 1));
         if (trySplitPost(post)) {
             return;
         }
         endPost(post, _ -> false);
-        resumedCallLimit = Math.max(1, post.calls.size() / 2);
+        int callLimit = Math.max(1, post.calls.size() / 2);
+        if (hadSuspects) {
+            suspectCallLimit = callLimit;
+        } else {
+            resumedCallLimit = callLimit;
+        }
         increaseBackoff(post);
     }
 

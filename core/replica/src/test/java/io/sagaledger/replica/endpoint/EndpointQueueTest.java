@@ -41,6 +41,9 @@ class EndpointQueueTest {
             Consumer<EndpointBatch.Failure> onFailure) {}
 
     private final List<Post> posts = new ArrayList<>();
+    /** Exceptions to {@link #serveRefusingNegativeNumbers}. */
+    private final List<EndpointCall> acceptedCalls = new ArrayList<>();
+
     private long nowNanos;
     private int writeCount;
 
@@ -233,6 +236,24 @@ class EndpointQueueTest {
     }
 
     @Test
+    void deliversACallThatHasFailedAsOftenAsTheRefusedOnesWhileNewCallsSucceed() {
+        var recoveredCall = new Call(1, -11);
+        for (int number = -1; number >= recoveredCall.number(); number--) {
+            scheduler.addNewCall(owner, new Call(1, number));
+        }
+        serveRefusingNegativeNumbers(60_000);
+        acceptedCalls.add(recoveredCall);
+
+        List<EndpointCall> deliveredCalls = new ArrayList<>();
+        for (int number = 0; number < 500; number++) {
+            scheduler.addNewCall(owner, new Call(1, number));
+            deliveredCalls.addAll(serveRefusingNegativeNumbers(10));
+        }
+
+        assertThat(deliveredCalls).contains(recoveredCall);
+    }
+
+    @Test
     void sendsFewPostsToAnEndpointThatHasJustFailed() {
         scheduler.addNewCall(owner, new Call(1, 0));
         serveRefusingNegativeNumbers(100);
@@ -281,7 +302,7 @@ class EndpointQueueTest {
                 var calls = post.batch().lines().stream()
                         .map(EndpointBatch.Line::call)
                         .toList();
-                if (calls.stream().anyMatch(call -> ((Call) call).number() < 0)) {
+                if (calls.stream().anyMatch(call -> ((Call) call).number() < 0 && !acceptedCalls.contains(call))) {
                     post.onFailure().accept(EndpointBatch.Failure.REFUSED);
                 } else {
                     deliveredCalls.addAll(calls);
