@@ -66,6 +66,14 @@ final class BlockCipher {
                 : Optional.empty();
     }
 
+    /** Returns whether {@code storedBlock} is authentic once its header has the id of {@code masterKey}. */
+    static boolean isEncryptedWith(KeyRing.MasterKey masterKey, String objectKey, long index, byte[] storedBlock) {
+        byte[] corrected = storedBlock.clone();
+        ByteBuffer.wrap(corrected).putInt(Long.BYTES, masterKey.getId());
+        return new BlockCipher(masterKey, objectKey, corrected).decryptBlock(index, corrected, new byte[CONTENT_BYTES])
+                >= 0;
+    }
+
     static long computeStoredSize(long contentSize) {
         return contentSize + (contentSize / CONTENT_BYTES + 1) * OVERHEAD_BYTES;
     }

@@ -63,10 +63,8 @@ public final class EncryptedObjectStore extends ForwardingObjectStore {
             firstBlock = readStoredBlock(input);
             Integer keyId = BlockCipher.findKeyId(firstBlock).orElse(null);
             if (keyId != null) {
-                KeyRing.MasterKey masterKey = keys.findKey(keyId)
-                        .orElseThrow(() -> new IOException(
-                                "archive object %s is damaged, or encrypted with a key that key file=%s lacks"
-                                        .formatted(formatUrl(key), keyFile)));
+                KeyRing.MasterKey masterKey =
+                        keys.findKey(keyId).orElseThrow(() -> createUnknownKeyError(keys, key, firstIndex, firstBlock));
                 return new DecryptingStream(
                         formatUrl(key),
                         new BlockCipher(masterKey, key, firstBlock),
@@ -80,6 +78,16 @@ public final class EncryptedObjectStore extends ForwardingObjectStore {
         }
         input.close();
         return openRangeWithoutHeader(keys, key, offset, length, firstBlock.length == 0);
+    }
+
+    /** A damaged object is uploaded again, which a key that only this node lacks must not cause. */
+    private IOException createUnknownKeyError(KeyRing keys, String key, long index, byte[] storedBlock) {
+        if (keys.listKeys().stream()
+                .anyMatch(masterKey -> BlockCipher.isEncryptedWith(masterKey, key, index, storedBlock))) {
+            return new ObjectDamagedException(formatUrl(key), index * BlockCipher.CONTENT_BYTES);
+        }
+        return new IOException("archive object %s is damaged, or encrypted with a key that key file=%s lacks"
+                .formatted(formatUrl(key), keyFile));
     }
 
     /** The object is not encrypted, is damaged, or ends before {@code offset}. */

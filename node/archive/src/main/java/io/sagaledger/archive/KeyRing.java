@@ -108,11 +108,12 @@ public final class KeyRing {
         return lines.getFirst();
     }
 
+    List<MasterKey> listKeys() {
+        return lines.stream().flatMap(Optional::stream).toList();
+    }
+
     Optional<MasterKey> findKey(int id) {
-        return lines.stream()
-                .flatMap(Optional::stream)
-                .filter(key -> key.getId() == id)
-                .findFirst();
+        return listKeys().stream().filter(key -> key.getId() == id).findFirst();
     }
 
     boolean acceptsUnencrypted() {

@@ -87,6 +87,20 @@ class EncryptedObjectStoreTest {
         assertThatThrownBy(() -> encrypted.readObject("object")).isInstanceOf(ObjectDamagedException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void distinguishesADamagedKeyIdFromAMissingKey(int blockIndex) throws IOException {
+        byte[] stored = putAndReadStored();
+        long offset = (long) blockIndex * BLOCK;
+        Files.writeString(keyFile, NEW_KEY);
+        assertThatThrownBy(() -> encrypted.readRange("object", offset, 1)).isExactlyInstanceOf(IOException.class);
+
+        Files.writeString(keyFile, NEW_KEY + "\nnone\n" + OLD_KEY);
+        stored[blockIndex * STORED_BLOCK + Long.BYTES] ^= 1;
+        plain.putObject("object", stored);
+        assertThatThrownBy(() -> encrypted.readRange("object", offset, 1)).isInstanceOf(ObjectDamagedException.class);
+    }
+
     @Test
     void refusesMovedBlockAndRenamedObject() throws IOException {
         byte[] stored = putAndReadStored();
