@@ -72,6 +72,11 @@ class ClusterCommandTest {
         checkTransfer();
 
         cluster.getFaults().killNodes(List.of("s1n2"));
+        // The dead node is also the destination of a move that waits for it. The control shard may need a new owner
+        // first.
+        waitUntil(() -> sendRequest("s1n1", "POST", "/v1/cluster/moves", "{'shard':0,'destination':'s1n2'}")
+                        .statusCode()
+                == 200);
         assertThat(runCommand("remove-node", "s1n2")).isZero();
         assertThat(listShardDirectories("s1n1")).hasSize(5);
         waitUntil(() -> runCommand("status") == 0);

@@ -170,6 +170,11 @@ public final class ClusterCommand {
             if (findNode(client, node).isPresent()) {
                 MoveRunner runner = new MoveRunner(
                         client, options.concurrency, connection.createConfig().retryTimeout());
+                // A move back to its source cancels a move that has not switched.
+                runner.runMoves(client.getPlacement().moves().stream()
+                        .filter(move -> !move.switched() && move.destination().equals(node))
+                        .map(move -> new ClusterApi.Move(move.shard(), node, move.source(), false))
+                        .toList());
                 // The plan omits a shard whose voter has switched, although its copy from an earlier run may be
                 // unfinished.
                 runner.runMoves(client.getPlacement().moves().stream()
