@@ -21,3 +21,15 @@ The cost is two directory listings per upload, and a few listings and reads per 
 
 `TieredHistoryTest.uploadsUnexpiredKeysAgainSoonAfterTheArchiveWasEmptied`, `ShardUploaderTest.reportsNoCutUntilABaseHasItsArchivedHistory`,
 `ContinuousBackupTest.reportsNoCutThatLacksAnObject` and `MonitoredStoreTest.writesNothingToADirectoryThatWasUnmountedAfterTheLastProbe`.
+
+## Second attempt
+
+The first fix was incomplete, as a model acting as an independent tester found. Segments that a base omits were merged after it, and the parent's `children` object was lost.
+`archive status` and the metric checked the catalog in the base and reported a current cut. `restore` used only the later, logged catalog, and failed.
+
+The catalog in the base, from `OmittedHistory.computeBaseCatalog`, now defines what a cut needs for all three. `restore` still tries the logged one first, because that can have
+replaced lost segments, and falls back to the base's with a warning if an object is missing or damaged. An outage causes no fallback. The cost is a second verification of that shard's history in this case.
+
+A lost object that only the logged catalog has, and whose pages have left the nodes, costs no cut until the next base. It is reported then, or earlier by the scrub.
+
+The test is `RestoredHistoryTest.usesTheCatalogOfTheBaseIfALaterParentIsLost`.

@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,15 +15,28 @@ import io.sagaledger.client.NewTransferGroup;
 import io.sagaledger.client.OperatorToken;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.backup.ClusterRestorer;
 import io.sagaledger.server.config.ApprovalHosts;
 import io.sagaledger.server.config.ConfigLoader;
 import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.checkpoint.Checkpoint;
+import io.sagaledger.storage.checkpoint.CheckpointMetadata;
+import io.sagaledger.storage.file.ChunkWriter;
+import io.sagaledger.storage.file.Directory;
+import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.OwnerOnly;
+import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveLocation;
+import io.sagaledger.storage.history.ArchivedRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,6 +50,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -296,11 +311,7 @@ class BackupTest {
     @ParameterizedTest
     @ValueSource(strings = {"manifest.json", "shard-0.history", "shard-5.checkpoint"})
     void refusesDamagedOrMissingFile(String name, @TempDir Path directory) throws Exception {
-        try (Stream<Path> files = Files.list(backupDirectory)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, directory.resolve(file.getFileName()));
-            }
-        }
+        copyBackup(directory);
         byte[] content = Files.readAllBytes(directory.resolve(name));
         content[content.length / 2] ^= 1;
         Files.write(directory.resolve(name), content);
@@ -313,6 +324,54 @@ class BackupTest {
         assertThat(Main.executeCommand("restore", "--backup=" + directory, "--directory=" + target))
                 .isOne();
         assertThat(target).doesNotExist();
+    }
+
+    private void copyBackup(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(backupDirectory)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, directory.resolve(file.getFileName()));
+            }
+        }
+    }
+
+    @Test
+    void needsTheKeyFileOnlyForReleasedHistory(@TempDir Path directory) throws Exception {
+        Path copy = Files.createDirectory(directory.resolve("backup"));
+        copyBackup(copy);
+        Path archiveDirectory = directory.resolve("archive");
+        var location = new ArchiveLocation(
+                "file://" + archiveDirectory, BackupManifest.readFrom(copy).clusterId());
+        ArchiveCatalog uploaded = ArchiveCatalog.EMPTY
+                .selectLocation(location)
+                .addSegment(new ArchivedRange(location, 1, 0, 0, 0, 1, 0, 0))
+                .incrementVersion();
+
+        replaceFirstCatalog(copy, uploaded);
+        assertThatNoException().isThrownBy(() -> new ClusterRestorer(copy, Instant.now()));
+        assertThat(archiveDirectory.resolve(location.clusterId()).resolve("pins"))
+                .doesNotExist();
+
+        replaceFirstCatalog(copy, uploaded.withBounds(uploaded.bounds().withReleasedPage(1)));
+        assertThatThrownBy(() -> new ClusterRestorer(copy, Instant.now())).hasMessageContaining("--key-file");
+    }
+
+    /** Writes {@code catalog} to the checkpoint of shard 0 in the backup in {@code directory}, and updates the manifest. */
+    private static void replaceFirstCatalog(Path directory, ArchiveCatalog catalog) throws IOException {
+        BackupManifest manifest = BackupManifest.readFrom(directory);
+        String name = "shard-0.checkpoint";
+        long salt = Directory.computeSalt(NodeStorage.getShardPath(0), manifest.clusterId());
+        try (StorageFile file = new LocalFileSystem(directory).openFile(name)) {
+            CheckpointMetadata metadata = Checkpoint.open(0, file, salt).metadata();
+            ByteWriter footer = new ByteWriter();
+            new CheckpointMetadata(metadata.position(), metadata.history().withCatalog(catalog), metadata.stateBytes())
+                    .writeTo(footer);
+            file.truncate(metadata.stateBytes());
+            new ChunkWriter(file, salt, metadata.stateBytes(), StorageSizes.DEFAULT.syncIntervalBytes())
+                    .writeFooter(footer);
+        }
+        var files = new TreeMap<>(manifest.files());
+        files.put(name, BackupManifest.FileSummary.computeFor(directory.resolve(name)));
+        manifest.withContent(Instant.parse(manifest.startedAt()), files).writeTo(directory);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,14 +62,19 @@ class TieredHistoryClusterTest {
             archive.waitForCut();
         }
 
+        // The archive is retired, so its objects are only at a URL that no backup has.
+        Files.delete(Path.of(URI.create(archive.getUrl())));
+        String backupOption = "--backup=" + backupDirectory;
+        String archiveOption = "--archive=file://" + archive.getObjectDirectory();
+        assertThat(Main.executeCommand(
+                        "restore", backupOption, archiveOption, "--directory=" + directory.resolve("no-key")))
+                .isEqualTo(1);
         try (LocalCluster fromArchive = LocalCluster.createFromBackup(
-                        directory.resolve("from-archive"), OPTIONS, archive.getRestoreOptions());
+                        directory.resolve("from-archive"), OPTIONS, List.of(archiveOption, archive.getKeyOption()));
                 LocalCluster restored = LocalCluster.createFromBackup(
                         directory.resolve("restored"),
                         OPTIONS,
-                        List.of(
-                                "--backup=" + backupDirectory,
-                                archive.getRestoreOptions().getLast()));
+                        List.of(backupOption, archiveOption, archive.getKeyOption()));
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<?> start = executor.submit(() -> {
                 restored.startNodes();
@@ -80,6 +86,7 @@ class TieredHistoryClusterTest {
 
             start.get();
             connectOperator(restored);
+            checkMissingFirstSegment(archive);
             checkHistory();
             assertThat(operator.getResult("POST " + originalPath + "/refunds", "refund", "{'amount':60}")
                             .get("state")
@@ -89,12 +96,23 @@ class TieredHistoryClusterTest {
             for (Path file : listFiles(archive.getObjectDirectory(), "\\d+-0-.*pages")) {
                 Files.delete(file);
             }
-            JsonNode problem = operator.getBody("GET " + originalPath, null, "");
-            assertThat(problem.get("code").asText()).isEqualTo("archive_unavailable");
-            assertThat(problem.get("detail").asText()).matches("archive object .*/history/0/.*pages is missing");
-            assertThat(operator.getErrorCode("POST /v1/transfers", "original", PAYMENT))
-                    .isEqualTo("archive_unavailable");
             sendTransfers("last");
+        }
+    }
+
+    /** Must precede every scan, after which a node can answer from its read-ahead cache. */
+    private void checkMissingFirstSegment(TestArchive archive) throws Exception {
+        List<Path> files = listFiles(archive.getObjectDirectory(), "\\d+-0-.*pages");
+        for (Path file : files) {
+            Files.move(file, Path.of(file + ".moved"));
+        }
+        JsonNode problem = operator.getBody("GET " + originalPath, null, "");
+        assertThat(problem.path("code").asText()).isEqualTo("archive_unavailable");
+        assertThat(problem.get("detail").asText()).matches("archive object .*/history/0/.*pages is missing");
+        assertThat(operator.getErrorCode("POST /v1/transfers", "original", PAYMENT))
+                .isEqualTo("archive_unavailable");
+        for (Path file : files) {
+            Files.move(Path.of(file + ".moved"), file);
         }
     }
 

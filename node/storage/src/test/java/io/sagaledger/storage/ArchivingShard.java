@@ -8,6 +8,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class ArchivingShard {
     int owner;
     long epoch = 1;
     long timeMillis = 1_000;
+    ArchiveCatalog lastProposedCatalog = ArchiveCatalog.EMPTY;
     private final List<byte[]> proposedUpdates = new ArrayList<>();
 
     ArchivingShard(long seed) throws IOException {
@@ -72,6 +74,7 @@ final class ArchivingShard {
             node.store.maintainArchive(
                     timeMillis, epoch, node.id == owner ? update -> proposedUpdates.add(update.toByteArray()) : null);
         }
+        proposedUpdates.forEach(update -> lastProposedCatalog = ArchiveCatalog.readFrom(new ByteReader(update)));
         proposedUpdates.clear();
         cluster.runFor(Duration.ofMillis(20));
     }

@@ -36,6 +36,7 @@ class RestoredHistoryTest {
     private boolean allowsDeletedKeys;
     private long exportMillis;
     private int exportedEntryCount;
+    private ArchiveCatalog baseCatalog;
 
     @BeforeEach
     void exportUnarchivedHistory() throws IOException {
@@ -66,6 +67,7 @@ class RestoredHistoryTest {
         var omitted = new OmittedHistory(directory, TestCluster.CLUSTER_ID, TestNode.SHARD);
         omitted.prepareReplay();
         omitted.completeReplay();
+        baseCatalog = omitted.getBaseCatalog();
     }
 
     @Test
@@ -186,6 +188,32 @@ class RestoredHistoryTest {
         createRestoredCatalog().checkObjectsExist(catalog, exportMillis - 5_000);
         assertThatThrownBy(() -> createRestoredCatalog().checkObjectsExist(catalog, NO_CUTOFF))
                 .hasMessageContaining(key + " is missing");
+    }
+
+    @Test
+    void usesTheCatalogOfTheBaseIfALaterParentIsLost() throws IOException {
+        List<String> baseParentKeys = source.listKeys(".children");
+        source.runSeconds(6, ENTRIES_PER_SECOND);
+        ArchiveCatalog logged = source.lastProposedCatalog.withBounds(baseCatalog.bounds());
+        assertThat(createRestoredCatalog()
+                        .computeCatalog(logged, baseCatalog, NO_CUTOFF, source.cluster::readTimeMillis))
+                .isEqualTo(logged);
+        for (String key : source.listKeys(".children")) {
+            if (!baseParentKeys.contains(key)) {
+                source.store.deleteObject(key);
+            }
+        }
+
+        createRestoredCatalog().checkObjectsExist(baseCatalog, NO_CUTOFF);
+        restoreReplica(createRestoredCatalog()
+                        .computeCatalog(logged, baseCatalog, NO_CUTOFF, source.cluster::readTimeMillis))
+                .verifyHistory();
+        assertThat(warnings).singleElement().asString().contains(".children is missing");
+
+        source.store.deleteObject(source.listKeys(".pages").get(2));
+        assertThatThrownBy(() -> createRestoredCatalog()
+                        .computeCatalog(logged, baseCatalog, NO_CUTOFF, source.cluster::readTimeMillis))
+                .hasMessageContaining("is missing");
     }
 
     @Test

@@ -8,11 +8,13 @@ import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.backup.ClusterRestorer;
 import io.sagaledger.server.backup.RestoreOptions;
 import io.sagaledger.server.backup.continuous.ArchivedCut;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +48,7 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, GeneralSecurityException {
         Path backupDirectory = source.findBackupDirectory();
         if (backupDirectory != null) {
-            restoreBackup(backupDirectory);
+            restoreBackup(backupDirectory, List.of());
         } else {
             restoreArchive();
         }
@@ -60,19 +62,20 @@ public final class RestoreCommand implements Callable<Integer> {
             Path backupDirectory = Files.createTempDirectory(cluster.prepareDirectory(cut.getShardCount()), "replay-");
             try {
                 int groupCount = cut.getShardCount() + 1;
-                cut.writeBackup(backupDirectory, count -> {
+                List<ArchiveCatalog> baseCatalogs = cut.writeBackup(backupDirectory, count -> {
                     if (count % Math.ceilDiv(groupCount, PROGRESS_LINE_COUNT) == 0 || count == groupCount) {
                         System.out.printf("Replayed %d of %d logs.%n", count, groupCount);
                     }
                 });
-                restoreBackup(backupDirectory);
+                restoreBackup(backupDirectory, baseCatalogs);
             } finally {
                 FileTrees.deleteTree(backupDirectory);
             }
         }
     }
 
-    private void restoreBackup(Path backupDirectory) throws IOException, GeneralSecurityException {
+    private void restoreBackup(Path backupDirectory, List<ArchiveCatalog> baseCatalogs)
+            throws IOException, GeneralSecurityException {
         ClusterRestorer restorer = new ClusterRestorer(
                 backupDirectory,
                 Instant.ofEpochMilli(System.currentTimeMillis()),
@@ -81,7 +84,8 @@ public final class RestoreCommand implements Callable<Integer> {
                         rehearsal,
                         source.allowsDeletedKeys(),
                         source.getArchiveUrl(),
-                        source.getKeyFile()));
+                        source.getKeyFile(),
+                        baseCatalogs));
         BackupManifest manifest = restorer.getManifest();
         System.out.printf(
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",

@@ -22,7 +22,8 @@ public final class RestoreSource {
     @Option(
             names = "--archive",
             paramLabel = "URL",
-            description = "Instead of --backup: the archive_url of the cluster.")
+            description =
+                    "The archive_url of the cluster. With --backup: the archive that now has its archived history.")
     private @Nullable String archiveUrl;
 
     @Mixin
@@ -47,11 +48,11 @@ public final class RestoreSource {
     /** Returns null if the source is an archive. */
     @Nullable
     Path findBackupDirectory() {
-        if ((backupDirectory == null) == (archiveUrl == null)) {
-            throw new IllegalArgumentException("exactly one of --backup and --archive is required");
+        if (backupDirectory == null && archiveUrl == null) {
+            throw new IllegalArgumentException("--backup or --archive is required");
         }
         if (backupDirectory != null && !selection.formatArguments().isEmpty()) {
-            throw new IllegalArgumentException("--time and --source-cluster need --archive");
+            throw new IllegalArgumentException("--time and --source-cluster do not apply to --backup");
         }
         return backupDirectory;
     }

@@ -21,7 +21,9 @@ import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.storage.archive.RestoredCatalog;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.StorageFileSystem;
+import io.sagaledger.storage.history.ArchiveBounds;
 import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,10 +111,14 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         catalogs = computeCatalogs(restoreMillis);
     }
 
+    /** A cut that was read without a key proves that its archive is not encrypted, and a full backup does not. */
+    private boolean lacksArchiveKey() {
+        return options.keyFile() == null && options.isFullBackup();
+    }
+
     private void checkKeyFile(ShardArchive archive) throws IOException {
-        if (options.keyFile() == null
-                && options.archiveUrl() == null
-                && !archive.getHistory().catalog().roots().isEmpty()) {
+        ArchiveBounds bounds = archive.getHistory().catalog().bounds();
+        if (lacksArchiveKey() && bounds.firstPage() < bounds.releasedPage()) {
             throw new IOException("the backup refers to archived history; name the source cluster's %s with --key-file"
                     .formatted(ArchiveConfig.DEFAULT_KEY_FILE_NAME));
         }
@@ -122,6 +128,10 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         int groupCount = sharding.getGroupCount();
         long pinExpiryMillis = options.rehearsal() ? restoreMillis + REHEARSAL_PIN_DURATION.toMillis() : Long.MAX_VALUE;
         try (ObjectStoreCache stores = new ObjectStoreCache(options.keyFile())) {
+            if (options.archiveUrl() != null) {
+                // Rejects a malformed URL even if the backup needs no object.
+                stores.getStore(options.archiveUrl());
+            }
             List<RestoredCatalog> shards = IntStream.range(0, groupCount)
                     .mapToObj(shard -> new RestoredCatalog(
                             stores::getStore,
@@ -133,9 +143,15 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                     .toList();
             List<ArchiveCatalog> verified = BlockingTasks.runInParallel(groupCount, MAX_THREAD_COUNT, shard -> {
                 try (ShardArchive archive = openArchive(shard)) {
+                    ArchiveCatalog stored = archive.getHistory().catalog();
+                    // The backup has the pages of the unreleased segments, whose objects a new key cannot read.
+                    ArchiveCatalog catalog = lacksArchiveKey() ? stored.discardUnreleasedSegments() : stored;
                     return shards.get(shard)
                             .computeCatalog(
-                                    archive.getHistory().catalog(),
+                                    catalog,
+                                    options.isFullBackup()
+                                            ? catalog
+                                            : options.baseCatalogs().get(shard),
                                     retention.getKeyCutoffMillis(restoreMillis),
                                     PaymentProtocol.RECORD_TIME_READER);
                 }
@@ -144,6 +160,14 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                     groupCount,
                     MAX_THREAD_COUNT,
                     shard -> shards.get(shard).pinObjects(verified.get(shard), pinExpiryMillis));
+        } catch (IOException error) {
+            if (options.archiveUrl() == null && error.getCause() instanceof ArchiveException) {
+                throw new IOException(
+                        "%s; the backup has archive_url=%s, and if its objects have moved, name the present archive with --archive"
+                                .formatted(error.getMessage(), retention.archiveUrl()),
+                        error);
+            }
+            throw error;
         }
     }
 
@@ -194,7 +218,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
             return Files.readString(options.keyFile());
         }
         // An archive that was read without a key is not encrypted, and the new cluster keeps reading its history.
-        return KeyRing.generateKeyLine() + (options.archiveUrl() == null ? "" : KeyRing.NO_ENCRYPTION + "\n");
+        return KeyRing.generateKeyLine() + (options.isFullBackup() ? "" : KeyRing.NO_ENCRYPTION + "\n");
     }
 
     @Override

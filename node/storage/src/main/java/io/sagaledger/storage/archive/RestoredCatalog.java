@@ -59,6 +59,25 @@ public final class RestoredCatalog {
         return adaptCatalog(catalog, keyCutoffMillis, new TimeBounds(timeReader), this::verifyIndexedPages);
     }
 
+    /**
+     * Like {@link #computeCatalog(ArchiveCatalog, long, RecordTimeReader)} for {@code logged}, which can have replaced lost objects of {@code base}.
+     * If an object of {@code logged} is lost, it uses {@code base}, so a cut needs no object that {@link #checkObjectsExist} does not find in that.
+     */
+    public ArchiveCatalog computeCatalog(
+            ArchiveCatalog logged, ArchiveCatalog base, long keyCutoffMillis, RecordTimeReader timeReader)
+            throws IOException {
+        try {
+            return computeCatalog(logged, keyCutoffMillis, timeReader);
+        } catch (IOException error) {
+            if (logged.equals(base) || !(error.getCause() instanceof ArchiveException cause && cause.isObjectLost())) {
+                throw error;
+            }
+            warningSink.accept(
+                    "shard=%d uses the catalog of its base, because %s".formatted(objects.shard(), error.getMessage()));
+            return computeCatalog(base, keyCutoffMillis, timeReader);
+        }
+    }
+
     /** Throws like {@link #computeCatalog}, but lists the objects instead of verifying their content. */
     public void checkObjectsExist(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
         if (catalog.bounds().firstIndexedPage() < catalog.bounds().releasedPage()) {

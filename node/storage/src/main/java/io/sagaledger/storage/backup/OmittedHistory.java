@@ -41,6 +41,11 @@ public final class OmittedHistory {
         firstIncludedPage = original.getEndPage() - Files.size(historyFile) / Pages.PAGE_BYTES;
     }
 
+    /** Returns what {@link #readCatalog} returns for the files before the replay. */
+    public ArchiveCatalog getBaseCatalog() {
+        return computeBaseCatalog(original, firstIncludedPage);
+    }
+
     /** Makes the files those of a replica that can apply a log. That looks up no key, so its index need not cover the archive. */
     public void prepareReplay() throws IOException {
         ArchiveCatalog catalog = original.catalog();
@@ -75,7 +80,10 @@ public final class OmittedHistory {
             throws IOException {
         long salt = Directory.computeSalt(NodeStorage.getShardPath(shard), clusterId);
         HistoryState history = Checkpoint.open(0, checkpoint, salt).metadata().history();
-        long firstIncludedPage = history.getEndPage() - historyBytes / Pages.PAGE_BYTES;
+        return computeBaseCatalog(history, history.getEndPage() - historyBytes / Pages.PAGE_BYTES);
+    }
+
+    private static ArchiveCatalog computeBaseCatalog(HistoryState history, long firstIncludedPage) {
         return releaseOnlyOmittedPages(history.catalog(), firstIncludedPage > history.firstPage(), firstIncludedPage);
     }
 

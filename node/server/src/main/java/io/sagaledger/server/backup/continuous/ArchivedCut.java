@@ -200,24 +200,30 @@ public final class ArchivedCut {
      * Replays the logs up to the cut, and fills the empty {@code directory} with what the {@code backup} command would have written there.
      *
      * @param onProgress receives the number of finished shards, on any thread
+     * @return the catalog of each shard's base, which is the one that {@link #checkObjectsExist} checks
      */
-    public void writeBackup(Path directory, IntConsumer onProgress) throws IOException {
+    public List<ArchiveCatalog> writeBackup(Path directory, IntConsumer onProgress) throws IOException {
         List<ShardCatalog.DownloadedBase> bases = downloadBases(directory);
         List<BackupManifest> manifests =
                 bases.stream().map(ShardCatalog.DownloadedBase::manifest).toList();
         Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
         AtomicInteger finishedCount = new AtomicInteger();
-        BlockingTasks.runInParallel(catalogs.size(), computeThreadCount(manifests), shard -> {
-            new LogReplayer(catalogs.get(shard).getObjects(), bases.get(shard).chain(), directory)
-                    .replayToCut(manifests.get(shard), cutNumber);
-            for (ShardExport.Part part : ShardExport.Part.values()) {
-                String name = ShardArchive.getFileName(shard, part);
-                files.put(name, BackupManifest.FileSummary.computeFor(directory.resolve(name)));
-            }
-            onProgress.accept(finishedCount.incrementAndGet());
-            return shard;
-        });
+        List<ArchiveCatalog> baseCatalogs =
+                BlockingTasks.runInParallel(catalogs.size(), computeThreadCount(manifests), shard -> {
+                    ArchiveCatalog baseCatalog = new LogReplayer(
+                                    catalogs.get(shard).getObjects(),
+                                    bases.get(shard).chain(),
+                                    directory)
+                            .replayToCut(manifests.get(shard), cutNumber);
+                    for (ShardExport.Part part : ShardExport.Part.values()) {
+                        String name = ShardArchive.getFileName(shard, part);
+                        files.put(name, BackupManifest.FileSummary.computeFor(directory.resolve(name)));
+                    }
+                    onProgress.accept(finishedCount.incrementAndGet());
+                    return baseCatalog;
+                });
         manifests.getLast().withContent(readTime(), files).writeTo(directory);
+        return baseCatalogs;
     }
 
     /**

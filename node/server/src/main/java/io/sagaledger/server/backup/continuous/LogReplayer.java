@@ -21,6 +21,7 @@ import io.sagaledger.storage.backup.OmittedHistory;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.Witness;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -61,12 +62,13 @@ final class LogReplayer implements StorageListener {
         shard = objects.shard();
     }
 
-    /** Replaces the downloaded base in the backup directory by the shard's files at {@code cutNumber}. */
-    void replayToCut(BackupManifest manifest, long cutNumber) throws IOException {
+    /** Replaces the downloaded base in the backup directory by the shard's files at {@code cutNumber}, and returns the catalog of the base. */
+    ArchiveCatalog replayToCut(BackupManifest manifest, long cutNumber) throws IOException {
         var omittedHistory = new OmittedHistory(backupDirectory, objects.clusterId(), shard);
         omittedHistory.prepareReplay();
         replaceFiles(manifest, cutNumber);
         omittedHistory.completeReplay();
+        return omittedHistory.getBaseCatalog();
     }
 
     private void replaceFiles(BackupManifest manifest, long cutNumber) throws IOException {

@@ -1,0 +1,16 @@
+# F121: A self-contained full backup was refused without the key file
+
+It was found by a model acting as an independent tester. A segment had been uploaded and none had left the nodes, and `restore --backup` demanded `--key-file`.
+
+## Cause
+
+`ClusterRestorer.checkKeyFile` tested whether the catalog has any segment, not whether one is released.
+
+## Fix
+
+It tests for released pages. Without a key file, the restored catalog omits the unreleased segments, which the new cluster's key cannot read. The backup has their pages, and
+the new cluster uploads them under its own id, as after any restore. There is no cost.
+
+## Test
+
+`BackupTest.needsTheKeyFileOnlyForReleasedHistory`.
