@@ -1,4 +1,4 @@
-# F121: A self-contained full backup was refused without the key file
+# F120: A self-contained full backup was refused without the key file
 
 It was found by a model acting as an independent tester. A segment had been uploaded and none had left the nodes, and `restore --backup` demanded `--key-file`.
 

@@ -1,4 +1,4 @@
-# F120: A segment with a damaged key id was never uploaded again
+# F119: A segment with a damaged key id was never uploaded again
 
 It was found by a model acting as an independent tester. One bit of the key id in an encrypted segment changed before its release. The segment was not uploaded again, and no later history left the nodes.
 

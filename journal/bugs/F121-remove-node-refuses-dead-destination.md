@@ -1,4 +1,4 @@
-# F122: `remove-node` could not remove the dead destination of a waiting move
+# F121: `remove-node` could not remove the dead destination of a waiting move
 
 It was found by a model acting as an independent tester. A move waited for a node that was down, and `remove-node` for that node failed with "still hosts or receives shards".
 
