@@ -1,6 +1,6 @@
 # K21: A flood gets a steady load near the capacity refused
 
-Listed as open in [the journal](../promise-check.md): beside a flood of 300,000 writes/s, the other banks had 706,000 misses.
+Seen in [the journal](../promise-check.md): beside a flood of 300,000 writes/s, the other banks had 706,000 misses.
 
 ## Cause
 
@@ -16,10 +16,23 @@ the rate of the large steady banks. In `ClusterModel`, with a capacity of 50,000
 
 A bank with 500/s had no refusal in any of them, as on the machines. The run on the machines was not repeated, so its misses may have had further causes.
 
-## Status
+## Fix
 
-Open; no fix was tried. One needs a reserved rate per participant, or shares that follow each participant's earlier load.
+`FloodDetector` ranks the participants by [demand](../../docs/admission.md#floods) instead of by admitted rate. If the load fits without the clearly heaviest, the others may exceed the share, and that excess is taken from the heaviest.
+The load reports are unchanged, because the rate before a limit shows the demand, and each node corrects it from its own refusals. A node of 0.3.0 still applies the plain share.
+
+No rate is reserved by seniority. Two floods share equally, and a newcomer that asks for less than an established bank is not refused. In the model the steady loads of the last three rows have no refusal, and the flood gets most of the spare capacity.
+
+## Cost and limits
+
+- A flood gets only the spare capacity, and at least a tenth of the share. A bank that has flooded counts as a flood for up to about 30 s afterwards.
+- The backlog of the flood's first moments drains more slowly, because the steady load is no longer refused for it.
+- A demand within 40% of the next is no flood, so both get the share, as before. So does a flood that rises slowly, or starts under a limit, at other nodes than a heavier bank's, because those see only its admitted rate.
+
+## Failed attempts
+
+Forgetting the demands when the limit ended refused the steady banks for the backlog that a short flood had left. Trusting the served rate in a limit's first 2 s refused them at the flood's own node, whose estimate was 20% too low.
 
 ## Tests
 
-`AdmissionControllerTest.refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts` is expected to fail.
+`AdmissionControllerTest.refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts` failed without the fix. The three tests after it cover two floods, an established flood and a newcomer.

@@ -4,6 +4,7 @@ import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.WorkClass;
+import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,6 +61,13 @@ public final class ParticipantQueue {
 
     private final boolean operator;
     private final LongAdder usedCost = new LongAdder();
+
+    /** The outcomes under a limit since the last {@link #takeOfferedFactor}. */
+    private final LongAdder admittedCount = new LongAdder();
+
+    private final LongAdder delayedCount = new LongAdder();
+    private final LongAdder refusedCount = new LongAdder();
+
     private final LongAdder resultCount = new LongAdder();
     private final LongAdder refusalCount = new LongAdder();
     private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
@@ -105,9 +113,15 @@ public final class ParticipantQueue {
             throttled = true;
         }
         if (backlogNanos <= getMaxBacklogNanos(workClass, source)) {
+            admittedCount.increment();
             return Outcome.ADMITTED;
         }
-        return canWait(source) ? Outcome.DELAYED : Outcome.REFUSED;
+        if (canWait(source)) {
+            delayedCount.increment();
+            return Outcome.DELAYED;
+        }
+        refusedCount.increment();
+        return Outcome.REFUSED;
     }
 
     /** An operator must reach an overloaded cluster. */
@@ -201,6 +215,18 @@ public final class ParticipantQueue {
     /** Returns the cost charged since the previous call. */
     public long takeUsedCost() {
         return usedCost.sumThenReset();
+    }
+
+    /**
+     * Returns the operations offered per admitted one since the previous call. It is empty without refusals, and if work was delayed,
+     * because the amount that waits in a connection is unknown.
+     */
+    public OptionalDouble takeOfferedFactor() {
+        long admitted = admittedCount.sumThenReset();
+        long refused = refusedCount.sumThenReset();
+        return delayedCount.sumThenReset() > 0 || admitted == 0 || refused == 0
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(1 + (double) refused / admitted);
     }
 
     /** Returns whether work has exceeded the share since the previous call. */

@@ -80,7 +80,8 @@ public final class AdmissionController {
         reportsByNode.put(localNode, new ReceivedReport(report, nowNanos));
         ClusterLoad load = combineReports(nowNanos);
         // A much longer interval is a pause of this process, and no evidence of an overload.
-        int flags = controller.updateShare(load, Math.min(elapsedNanos, 2 * LoadReporter.INTERVAL.toNanos()) / 1e9);
+        int flags = controller.updateShare(
+                load, meter.getOfferedFactors(), Math.min(elapsedNanos, 2 * LoadReporter.INTERVAL.toNanos()) / 1e9);
         share = controller.getShare();
         clusterDelayNanos = load.computeDelayNanos();
         saturated = load.areMostNodesBusy() && (controller.isLimited() || !load.isRateSteady());
@@ -88,7 +89,7 @@ public final class AdmissionController {
         queues.forEachQueue((participantId, queue) -> {
             queue.setStreamsWaiting(backlogTemporary || load.isBulkQueue(participantId, localNode));
             if (controller.isLimited() || queue.isLimited()) {
-                queue.setRate(load.computeLocalRate(participantId, localNode, controller.getShare()));
+                queue.setRate(load.computeLocalRate(participantId, localNode, controller.computeShare(participantId)));
             }
         });
         // The last report withdraws the congestion, which would otherwise last for the lifetime of the one before it.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -30,7 +31,7 @@ final class ClusterLoad {
     private static final double BULK_FRACTION = 0.25;
 
     /** Exceeds the variation of an even load, whose requests arrive together after a stall. */
-    private static final double MAX_STEADY_RATE_FACTOR = 1.4;
+    static final double MAX_STEADY_RATE_FACTOR = 1.4;
 
     private final Map<Integer, LoadReport> reportsByNode;
     private final Map<Integer, List<LoadReport>> readyReportsBySite = new HashMap<>();
@@ -165,6 +166,24 @@ final class ClusterLoad {
 
     boolean isAnyParticipantThrottled() {
         return streamUsages().anyMatch(Usage::throttled);
+    }
+
+    Set<Integer> getParticipantIds() {
+        return usages.keySet();
+    }
+
+    /** Returns the admitted cost per second of {@code participantId} at all nodes. */
+    double computeRate(int participantId) {
+        return (double) sumRates(usages.getOrDefault(participantId, Map.of()).values());
+    }
+
+    /** Returns the admitted cost per second of the participants that did not fit into the reports. */
+    long computeUnlistedRate() {
+        return totalRate - streamUsages().mapToLong(Usage::rate).sum();
+    }
+
+    boolean isThrottled(int participantId) {
+        return usages.getOrDefault(participantId, Map.of()).values().stream().anyMatch(Usage::throttled);
     }
 
     boolean isBacklogGrowing() {

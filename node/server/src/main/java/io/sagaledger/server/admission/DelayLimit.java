@@ -49,6 +49,11 @@ final class DelayLimit {
         return activeSeconds;
     }
 
+    /** Returns the most cost per second that the cluster may be completing. The average is imprecise while a limit is new. */
+    double estimateMaxServedRate() {
+        return activeSeconds < TRANSIENT_SECONDS ? ClusterLoad.MAX_STEADY_RATE_FACTOR * servedRate : servedRate;
+    }
+
     boolean isActive() {
         return remainingSeconds > 0;
     }

@@ -1,7 +1,9 @@
 package io.sagaledger.server.admission;
 
 import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.server.admission.FloodDetector.Flood;
 import io.sagaledger.server.admission.LoadReport.Flag;
+import java.util.Map;
 
 /** Finds the share, which is the most that one participant may use of the whole cluster, so that the heaviest are limited first. */
 final class ShareController {
@@ -21,11 +23,14 @@ final class ShareController {
 
     private final DelayLimit overloadLimit = new DelayLimit(OVERLOAD_DELAY_NANOS);
     private final DelayLimit dominanceLimit = new DelayLimit(DOMINANCE_DELAY_NANOS);
+    private final FloodDetector floodDetector = new FloodDetector();
+    private Flood flood = Flood.NONE;
     private double share = Double.POSITIVE_INFINITY;
     private boolean overloadLimitLower;
 
     /** Returns the flags that make the other nodes start and keep the same limits. */
-    int updateShare(ClusterLoad load, double elapsedSeconds) {
+    int updateShare(ClusterLoad load, Map<Integer, Double> offeredFactors, double elapsedSeconds) {
+        floodDetector.updateDemands(load, offeredFactors, elapsedSeconds);
         long delayNanos = load.computeDelayNanos();
         long cpuDelayNanos = load.computeCpuDelayNanos();
         boolean overloaded =
@@ -46,9 +51,11 @@ final class ShareController {
         double overloadShare = overloadLimit.updateShare(load, delayNanos, elapsedSeconds);
         // Far above the target, as at the start of a flood, the admitted work must drain before the others recover.
         double drainFactor = computeExcessFactor(cpuDelayNanos, DOMINANCE_DELAY_NANOS);
-        double dominanceShare = Math.max(
-                drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos, elapsedSeconds),
-                load.computeProtectedRate());
+        double drainShare = drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos, elapsedSeconds);
+        DelayLimit limit = overloadLimit.isActive() ? overloadLimit : dominanceLimit;
+        flood = limit.isActive() ? floodDetector.findFlood(load, limit.estimateMaxServedRate()) : Flood.NONE;
+        // A limited flood may no longer have the highest admitted rate.
+        double dominanceShare = Math.max(drainShare, Math.max(load.computeProtectedRate(), flood.sumOtherRates()));
         share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
         overloadLimitLower = overloadShare < dominanceShare;
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
@@ -76,6 +83,11 @@ final class ShareController {
     /** Returns the share in cost per second, which is infinite without a limit. */
     double getShare() {
         return share;
+    }
+
+    /** Returns the most that {@code participantId} may use, which differs from {@link #getShare} during a flood. */
+    double computeShare(int participantId) {
+        return Math.max(MIN_SHARE, flood.adjustShare(participantId, share));
     }
 
     /** Returns whether a backlog may still end by itself, so that streams should wait instead of being refused. */

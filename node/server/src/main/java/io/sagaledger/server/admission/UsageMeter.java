@@ -31,6 +31,7 @@ final class UsageMeter {
     }
 
     private final Map<Integer, Average> averagesByParticipantId = new HashMap<>();
+    private final Map<Integer, Double> offeredFactors = new HashMap<>();
     private final Average backlogGrowth = new Average(AVERAGING_NANOS);
     private final Average baseline = new Average(BASELINE_AVERAGING_NANOS);
     private long unappliedWriteCount;
@@ -38,7 +39,9 @@ final class UsageMeter {
     /** Returns the active participants, the heaviest first, after {@code elapsedNanos} since the previous call. */
     List<LoadReport.Usage> measureUsages(ParticipantQueues queues, long nowNanos, long elapsedNanos) {
         List<LoadReport.Usage> usages = new ArrayList<>();
+        offeredFactors.clear();
         queues.forEachQueue((participantId, queue) -> {
+            queue.takeOfferedFactor().ifPresent(factor -> offeredFactors.put(participantId, factor));
             Average average = averagesByParticipantId.computeIfAbsent(participantId, _ -> new Average(AVERAGING_NANOS));
             long rate = Math.round(average.addCost(queue.takeUsedCost(), elapsedNanos));
             if (queue.takeThrottled()) {
@@ -52,6 +55,11 @@ final class UsageMeter {
         });
         usages.sort(Comparator.comparingLong(LoadReport.Usage::rate).reversed());
         return usages;
+    }
+
+    /** Returns the known values of {@link ParticipantQueue#takeOfferedFactor} in the last {@link #measureUsages}, by participant id. */
+    Map<Integer, Double> getOfferedFactors() {
+        return offeredFactors;
     }
 
     /** Returns the long-term average of the node's {@code admittedRate}. */

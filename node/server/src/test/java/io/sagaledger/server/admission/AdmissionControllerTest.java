@@ -457,21 +457,84 @@ class AdmissionControllerTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "K21", withExceptions = MultipleFailuresError.class)
-    void refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts() {
-        List<Client> others = addClients(4, CAPACITY_PER_SECOND * 4 / 5);
+    @ParameterizedTest
+    @CsvSource({
+        "4,40000,STREAM,5,20",
+        "4,45000,STREAM,5,20",
+        "1,30000,STREAM,5,20",
+        "1,20000,STREAM,5,20",
+        "4,45000,SINGLE_REQUEST,1,40",
+        "1,30000,FILE,1,40",
+        "4,45000,STREAM,5,1"
+    })
+    void refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts(
+            int clientCount, int steadyRatePerSecond, Source source, int nodeCount, int floodSeconds) {
+        List<Client> others = addClients(clientCount, steadyRatePerSecond);
         Client small = cluster.addClient(500);
         cluster.runForSeconds(90);
         assertUnthrottled(others);
 
         Client flood = cluster.addClient(4 * CAPACITY_PER_SECOND);
+        flood.source = source;
+        flood.nodeCount = nodeCount;
+        cluster.runForSeconds(floodSeconds);
+        assertThat(flood.refusedCount + flood.delayedCount).isPositive();
+        assertThat(flood.admittedCount / floodSeconds).isGreaterThan((CAPACITY_PER_SECOND - steadyRatePerSecond) / 2);
+        flood.ratePerSecond = 0;
         cluster.runForSeconds(20);
 
-        assertThat(flood.refusedCount).isPositive();
         assertThat(small.refusedCount).isZero();
-        long refusalCount = countRefusals(others);
-        assertAll(() -> assertThat(refusalCount).isZero());
+        assertThat(countRefusals(others)).isZero();
+    }
+
+    @Test
+    void refusesNothingOfALargeBankAtAnotherNodeThanTwoFloods() {
+        Client large = addClientAt(4, CAPACITY_PER_SECOND * 3 / 5);
+        cluster.runForSeconds(90);
+
+        addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        addClientAt(1, 4 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(60);
+        cluster.runForSeconds(10);
+
+        assertThat(large.refusedCount).isZero();
+        assertThat(cluster.maxDelayMillis).isLessThan(300);
+    }
+
+    @Test
+    void sharesTheCapacityEquallyBetweenAnEstablishedFloodAndANewOne() {
+        Client small = addClientAt(4, 500);
+        Client established = addClientAt(0, 4 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(60);
+        Client newcomer = addClientAt(1, 2 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(20);
+
+        established.admittedCount = 0;
+        newcomer.admittedCount = 0;
+        cluster.runForSeconds(10);
+
+        assertThat(small.refusedCount).isZero();
+        for (Client client : List.of(established, newcomer)) {
+            assertThat(client.admittedCount / 10.0)
+                    .isCloseTo(CAPACITY_PER_SECOND / 2.0, within(CAPACITY_PER_SECOND / 20.0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void limitsAHeavierSteadyBankForTheFairShareOfANewcomer(int floodSeconds) {
+        Client large = addClientAt(0, CAPACITY_PER_SECOND * 4 / 5);
+        cluster.runForSeconds(90);
+        Client newcomer = addClientAt(1, 4 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(floodSeconds);
+        newcomer.ratePerSecond = CAPACITY_PER_SECOND * 3 / 10;
+        cluster.runForSeconds(6 * floodSeconds);
+
+        newcomer.refusedCount = 0;
+        cluster.runForSeconds(30);
+
+        assertThat(newcomer.refusedCount).isZero();
+        assertThat(large.refusedCount).isPositive();
     }
 
     /** Adds a client whose single requests are refused instead of delayed. */
