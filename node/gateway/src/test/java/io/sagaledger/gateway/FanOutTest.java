@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.audit.ListAuditLog;
@@ -21,6 +24,7 @@ import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -119,11 +123,37 @@ class FanOutTest extends GatewayTestBase {
 
         deliverResponsesUntilDone(batch);
         assertThat(single.join().statusCode()).isEqualTo(200);
-        assertThat(backend.requests.stream()
-                        .filter(GetAccounts.class::isInstance)
-                        .takeWhile(request -> ((GetAccounts) request).accounts().length == 3)
-                        .count())
-                .isLessThanOrEqualTo(MAX_RUNNING_COUNT + 1);
+        assertThat(countReadsBeforeTheSingleOne()).isLessThanOrEqualTo(MAX_RUNNING_COUNT + 1);
+    }
+
+    @Test
+    void startsTheReadOfAnAdminBeforeTheWaitingRequestsOfAViewer() throws Exception {
+        backend.confirmedSettings = FakeBackend.createSettings(2, Map.of())
+                .withOperatorTokens(OperatorTokens.INITIAL.withToken(
+                        10, new OperatorTokens.Token("name", OperatorRole.VIEWER, Tokens.hashToken("viewer"), false)));
+        CompletableFuture<HttpResponse<String>> batch = startBlockedBatch(BATCH_READ, MAX_RUNNING_COUNT);
+        waitForOperations(MAX_RUNNING_COUNT);
+        int viewerCount = 20;
+        for (int index = 0; index < viewerCount; index++) {
+            var _ = client.sendAsync(
+                    buildRequest("viewer", "GET /v1/accounts?ids=1,2,3", "").build(),
+                    HttpResponse.BodyHandlers.discarding());
+        }
+        waitForOperations(MAX_RUNNING_COUNT + viewerCount);
+        CompletableFuture<HttpResponse<String>> single = sendSingleRead();
+        waitForOperations(MAX_RUNNING_COUNT + viewerCount + 1);
+
+        deliverResponsesUntilDone(CompletableFuture.allOf(batch, single));
+
+        assertThat(single.join().statusCode()).isEqualTo(200);
+        assertThat(countReadsBeforeTheSingleOne()).isEqualTo(MAX_RUNNING_COUNT + 1);
+    }
+
+    private long countReadsBeforeTheSingleOne() {
+        return backend.requests.stream()
+                .filter(GetAccounts.class::isInstance)
+                .takeWhile(request -> ((GetAccounts) request).accounts().length == 3)
+                .count();
     }
 
     @Test

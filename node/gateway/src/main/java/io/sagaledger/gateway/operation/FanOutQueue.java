@@ -3,12 +3,14 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.http.Exchange;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 
 /**
  * Bounds the shard requests of one participant's operations that read many shards at once. Admission counts such an operation as one
- * read, so a batch of them would otherwise fill the workers' queues before its cost is charged. The HTTP requests that have
- * waiting operations are served round-robin, so that none waits for a whole batch. Confined to one event loop.
+ * read, so a batch of them would otherwise fill the workers' queues before its cost is charged. The tokens that have waiting
+ * operations are served round-robin, and so are the HTTP requests of each, so that none waits for a whole batch or for all requests of
+ * another token. Confined to one event loop.
  */
 final class FanOutQueue {
     private static final int MAX_REQUEST_COUNT = 2_048;
@@ -18,25 +20,28 @@ final class FanOutQueue {
 
     private record Waiter(int requestCount, Runnable task) {}
 
-    /** In the order of service. No value is empty. */
-    private final SequencedMap<Exchange, ArrayDeque<Waiter>> waitersByExchange = new LinkedHashMap<>();
+    /** Both levels are in the order of service. No value is empty. */
+    private final SequencedMap<Integer, SequencedMap<Exchange, ArrayDeque<Waiter>>> exchangesByTokenId =
+            new LinkedHashMap<>();
 
     private int waiterCount;
     private int usedRequestCount;
     private boolean starting;
 
     /** Runs {@code task} once {@code requestCount} requests fit. Its start must lead to one {@link #releaseRequests}. */
-    void reserveRequests(Exchange exchange, int requestCount, Runnable task) {
+    void reserveRequests(int tokenId, Exchange exchange, int requestCount, Runnable task) {
         waiterCount++;
-        waitersByExchange
+        exchangesByTokenId
+                .computeIfAbsent(tokenId, _ -> new LinkedHashMap<>())
                 .computeIfAbsent(exchange, _ -> new ArrayDeque<>(1))
                 .add(new Waiter(getWeight(requestCount), task));
         startWaiters();
     }
 
     /** Removes {@code task}, which must not have started. */
-    void cancelReservation(Exchange exchange, Runnable task) {
+    void cancelReservation(int tokenId, Exchange exchange, Runnable task) {
         waiterCount--;
+        var waitersByExchange = Objects.requireNonNull(exchangesByTokenId.get(tokenId));
         waitersByExchange.computeIfPresent(exchange, (_, waiters) -> {
             waiters.remove(waiters.stream()
                     .filter(waiter -> waiter.task().equals(task))
@@ -44,12 +49,16 @@ final class FanOutQueue {
                     .orElseThrow());
             return waiters.isEmpty() ? null : waiters;
         });
+        if (waitersByExchange.isEmpty()) {
+            exchangesByTokenId.remove(tokenId);
+        }
         startWaiters();
     }
 
     /** Returns the number of all waiters, or 0 if {@code exchange} has none, so that every batch can enter the queue. */
-    int getWaiterCount(Exchange exchange) {
-        return waitersByExchange.containsKey(exchange) ? waiterCount : 0;
+    int getWaiterCount(int tokenId, Exchange exchange) {
+        var waitersByExchange = exchangesByTokenId.get(tokenId);
+        return waitersByExchange != null && waitersByExchange.containsKey(exchange) ? waiterCount : 0;
     }
 
     void releaseRequests(int requestCount) {
@@ -68,19 +77,8 @@ final class FanOutQueue {
         }
         starting = true;
         try {
-            while (!waitersByExchange.isEmpty()
-                    && usedRequestCount
-                                    + waitersByExchange
-                                            .firstEntry()
-                                            .getValue()
-                                            .element()
-                                            .requestCount()
-                            <= MAX_REQUEST_COUNT) {
-                var entry = waitersByExchange.pollFirstEntry();
-                Waiter waiter = entry.getValue().remove();
-                if (!entry.getValue().isEmpty()) {
-                    waitersByExchange.putLast(entry.getKey(), entry.getValue());
-                }
+            while (waiterCount > 0 && usedRequestCount + getNextWaiter().requestCount() <= MAX_REQUEST_COUNT) {
+                Waiter waiter = removeNextWaiter();
                 waiterCount--;
                 usedRequestCount += waiter.requestCount();
                 waiter.task().run();
@@ -88,5 +86,27 @@ final class FanOutQueue {
         } finally {
             starting = false;
         }
+    }
+
+    private Waiter getNextWaiter() {
+        return exchangesByTokenId
+                .firstEntry()
+                .getValue()
+                .firstEntry()
+                .getValue()
+                .element();
+    }
+
+    private Waiter removeNextWaiter() {
+        var token = exchangesByTokenId.pollFirstEntry();
+        var exchange = token.getValue().pollFirstEntry();
+        Waiter waiter = exchange.getValue().remove();
+        if (!exchange.getValue().isEmpty()) {
+            token.getValue().putLast(exchange.getKey(), exchange.getValue());
+        }
+        if (!token.getValue().isEmpty()) {
+            exchangesByTokenId.putLast(token.getKey(), token.getValue());
+        }
+        return waiter;
     }
 }

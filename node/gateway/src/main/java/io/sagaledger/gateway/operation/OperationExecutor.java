@@ -71,7 +71,7 @@ public final class OperationExecutor {
     /** Returns how many operations wait in the {@link FanOutQueue} of {@code principal}, or 0 if none of them belongs to {@code exchange}. */
     public int getWaitingFanOutCount(Principal principal, Exchange exchange) {
         FanOutQueue fanOuts = fanOutsByParticipantId.get(principal.participantId());
-        return fanOuts == null ? 0 : fanOuts.getWaiterCount(exchange);
+        return fanOuts == null ? 0 : fanOuts.getWaiterCount(principal.tokenId(), exchange);
     }
 
     /**
@@ -209,10 +209,10 @@ public final class OperationExecutor {
                     task.run();
                 }
             };
-            getFanOuts().reserveRequests(exchange, shardCount, startAction);
+            getFanOuts().reserveRequests(principal.tokenId(), exchange, shardCount, startAction);
             if (fanOutShardCount == 0 && !(client instanceof RetryingSubmitter)) {
                 Runnable timeoutAction = () -> {
-                    getFanOuts().cancelReservation(exchange, startAction);
+                    getFanOuts().cancelReservation(principal.tokenId(), exchange, startAction);
                     finishOperation(Backend.OVERLOADED);
                 };
                 fanOutTimer =
