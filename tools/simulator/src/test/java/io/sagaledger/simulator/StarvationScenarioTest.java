@@ -77,7 +77,6 @@ class StarvationScenarioTest {
 
     /** Only some rounds fail, so one round would pass after any change that shifts the simulation's random choices. */
     @Test
-    @ExpectedToFail(value = "K20", withExceptions = MultipleFailuresError.class)
     void failsNoRequestElsewhereWhenASiteIsCutOffWhileAllNodesPause() {
         List<Response> problems = new ArrayList<>();
         for (int round = 0; round < 20 && problems.isEmpty(); round++) {
@@ -87,7 +86,7 @@ class StarvationScenarioTest {
                     .forEach(problems::add);
         }
 
-        assertAll(() -> assertThat(problems).isEmpty());
+        assertThat(problems).isEmpty();
     }
 
     /** For 30 s, each node alternately pauses and runs for less than {@code maxPhaseMillis}, while s2 to s5 get 50 transfers per second. */

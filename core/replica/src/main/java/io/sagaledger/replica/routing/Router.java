@@ -28,6 +28,10 @@ import java.util.stream.IntStream;
 public final class Router {
     private static final long FAILOVER_TIMEOUT_NANOS = 4_000_000_000L;
     private static final long REPLICA_BACKOFF_NANOS = 200_000_000;
+
+    /** With one site down, the pauses of two other nodes end a quorum briefly. Calls wait this long for it to return. */
+    private static final long QUORUM_TIMEOUT_NANOS = 1_000_000_000;
+
     private static final Reply NO_QUORUM = Reply.createRefusal(
             Refusal.Kind.NO_QUORUM,
             "This node cannot reach a majority of the shard's replicas. The request had no effect.");
@@ -43,6 +47,9 @@ public final class Router {
 
     private final Map<PeerLink, RemoteCalls> remoteCalls = new LinkedHashMap<>();
     private final ArrayDeque<RoutedCall> retries = new ArrayDeque<>();
+    /** Until when calls wait for a lost quorum. It is {@link Long#MAX_VALUE} with a quorum, and has passed before the first one. */
+    private long quorumDeadlineNanos = Long.MIN_VALUE;
+
     /** The replies of the frame that is being read, and their callbacks. */
     private List<Reply> replies = new ArrayList<>();
 
@@ -147,15 +154,29 @@ public final class Router {
     }
 
     public void onTick() {
+        checkQuorum();
         List.copyOf(remoteCalls.values()).forEach(RemoteCalls::checkLink);
         for (int remaining = retries.size(); remaining > 0; remaining--) {
             dispatchCall(retries.remove());
         }
     }
 
+    /** Returns whether this worker has a quorum, and updates {@link #quorumDeadlineNanos}. */
+    private boolean checkQuorum() {
+        boolean hasQuorum = replicas.hasQuorum();
+        quorumDeadlineNanos = hasQuorum
+                ? Long.MAX_VALUE
+                : Math.min(quorumDeadlineNanos, context.getNowNanos() + QUORUM_TIMEOUT_NANOS);
+        return hasQuorum;
+    }
+
     private void dispatchCall(RoutedCall routed) {
-        if (!replicas.hasQuorum() && !routed.call.isLocalRead()) {
-            routed.accept(NO_QUORUM);
+        if (!checkQuorum() && !routed.call.isLocalRead()) {
+            if (context.getNowNanos() < quorumDeadlineNanos) {
+                retries.add(routed);
+            } else {
+                routed.accept(NO_QUORUM);
+            }
             return;
         }
         int site = selectSite(routed);
@@ -171,6 +192,7 @@ public final class Router {
             return;
         }
         routed.triedSiteMask = 0;
+        routed.startBackoff();
         retries.add(routed);
         routed.startFailoverTimeout();
     }
@@ -180,7 +202,8 @@ public final class Router {
         int degradedSite = NodeIds.NONE;
         for (int site : sitesByDistance) {
             if ((routed.triedSiteMask & (1 << site)) == 0
-                    && context.getNowNanos() >= backoffUntilNanos[routed.shard][site]) {
+                    && context.getNowNanos()
+                            >= Math.min(backoffUntilNanos[routed.shard][site], routed.maxBackoffUntilNanos)) {
                 if (!shouldAvoidSite(routed, site)) {
                     return site;
                 }
@@ -211,6 +234,9 @@ public final class Router {
         boolean mayHaveApplied;
         long deadlineNanos = Long.MAX_VALUE;
 
+        /** When the call tries the skipped sites too, because the timeouts of other calls can renew a backoff indefinitely. */
+        long maxBackoffUntilNanos = Long.MAX_VALUE;
+
         RoutedCall(int shard, Call call, Consumer<Reply> callback) {
             this.shard = shard;
             this.call = call;
@@ -238,6 +264,13 @@ public final class Router {
                 retries.add(this);
             } else {
                 callback.accept(OUTCOME_UNKNOWN);
+            }
+        }
+
+        /** Has no effect while the previous backoff lasts. */
+        void startBackoff() {
+            if (maxBackoffUntilNanos == Long.MAX_VALUE || context.getNowNanos() >= maxBackoffUntilNanos) {
+                maxBackoffUntilNanos = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
             }
         }
 

@@ -1,0 +1,128 @@
+package io.sagaledger.replica.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.replica.Stubs;
+import io.sagaledger.replica.TestRequest;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.worker.HostContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** No peer answers, so only the local replica can execute a call. */
+class RouterTest implements LocalReplicas {
+    private static final int TICK_MILLIS = 10;
+    private static final Call VALID_CALL = new Call.Execute(new Principal(1, 1), new TestRequest(1));
+    private static final Call FAILING_CALL = new Call.Execute(new Principal(2, 2), new TestRequest(1));
+    private static final Reply SUCCESS = new Reply.MessagesApplied();
+
+    private long nowNanos;
+    private boolean quorum = true;
+    private int failureCount;
+    private final HostContext context = new HostContext(
+            Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
+    private final Router router = new Router(context, this);
+    private final List<Reply> replies = new ArrayList<>();
+    private final List<Consumer<Reply>> openCallbacks = new ArrayList<>();
+
+    @Test
+    void executesACallOnceABrieflyLostQuorumReturns() {
+        runTicks(TICK_MILLIS);
+        quorum = false;
+        router.callShard(0, VALID_CALL, replies::add);
+        runTicks(900);
+        assertThat(replies).isEmpty();
+
+        quorum = true;
+        runTicks(TICK_MILLIS);
+
+        assertThat(replies).containsExactly(SUCCESS);
+    }
+
+    @Test
+    void refusesWaitingAndNewCallsOneSecondAfterTheLossOfTheQuorum() {
+        runTicks(TICK_MILLIS);
+        quorum = false;
+        router.callShard(0, VALID_CALL, replies::add);
+        runTicks(1_000);
+        router.callShard(0, VALID_CALL, replies::add);
+
+        assertThat(replies).hasSize(2).hasOnlyElementsOfType(Reply.Refused.class);
+    }
+
+    @Test
+    void refusesAtOnceBeforeTheFirstQuorum() {
+        quorum = false;
+        router.callShard(0, VALID_CALL, replies::add);
+
+        assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
+    }
+
+    @Test
+    void executesACallWhileTheTimeoutsOfAnotherParticipantRenewTheBackoff() {
+        for (int index = 0; index < 50; index++) {
+            router.callShard(0, FAILING_CALL, _ -> {});
+        }
+        List<Consumer<Reply>> timeouts = List.copyOf(openCallbacks);
+        timeouts.getFirst().accept(Reply.Failed.NOT_SERVING);
+        router.callShard(0, VALID_CALL, replies::add);
+
+        for (Consumer<Reply> timeout : timeouts.subList(1, timeouts.size())) {
+            runTicks(100);
+            timeout.accept(Reply.Failed.NOT_SERVING);
+        }
+
+        assertThat(replies).containsExactly(SUCCESS);
+    }
+
+    @Test
+    void callsAFailingReplicaOncePerBackoff() {
+        router.callShard(0, FAILING_CALL, replies::add);
+        for (int elapsedMillis = 0; elapsedMillis < 5_000; elapsedMillis += TICK_MILLIS) {
+            if (!openCallbacks.isEmpty()) {
+                failureCount++;
+                openCallbacks.removeFirst().accept(Reply.Failed.NOT_SERVING);
+            }
+            runTicks(TICK_MILLIS);
+        }
+
+        assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
+        assertThat(failureCount).isBetween(15, 22);
+    }
+
+    private void runTicks(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += TICK_MILLIS) {
+            nowNanos += Duration.ofMillis(TICK_MILLIS).toNanos();
+            context.readClock();
+            router.onTick();
+        }
+    }
+
+    @Override
+    public void executeCall(int shard, Call call, Consumer<Reply> callback) {
+        if (call.equals(VALID_CALL)) {
+            callback.accept(SUCCESS);
+        } else {
+            openCallbacks.add(callback);
+        }
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return quorum;
+    }
+
+    @Override
+    public boolean hasServingReplica() {
+        return false;
+    }
+
+    @Override
+    public boolean isDegraded() {
+        return false;
+    }
+}
