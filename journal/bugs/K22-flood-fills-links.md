@@ -16,9 +16,22 @@ In the simulator, one bank sent transfers with 2 KB of metadata from all sites t
 
 These runs have the [weighted admission queue](F55-groups-starve-other-bank.md), which therefore does not fix it. A simulated node has no admission controller.
 
+## A failed attempt: slow start
+
+The window started small, and fell back to that size plus twice the demand. The links had 62.5 KB/s.
+
+| Window | Slowest other transfer |
+|---|---|
+| Starts at 48 instead of 384 | 3.1 s |
+| Starts at 12, also if it at most doubles per round trip | 3.1 s |
+| The same, and its minimum grows only while writes return within 500 ms | 1.9 s |
+
+The minimum window holds 1 s of a link's bandwidth, and a transfer needs three commits, which explains the 3 s. The last variant passes the test narrowly, but only moves the failure: a replica whose commits take over 500 ms,
+as on slow disks, stays at 12 writes instead of 384, and refuses the rest. Three tests of `WriteWindowTest` and two of `BurstScenarioTest` failed with it, so it was not kept.
+
 ## Status
 
-Open. A fix needs a window that knows the bandwidth before the first slow write returns.
+Open. A fix needs a window that knows the bandwidth before the first slow write returns, and that tells a full link from a slow disk.
 
 ## Tests
 
