@@ -36,6 +36,9 @@ final class ClusterClock {
     /** If the log is ahead, the only clock that is not behind it may be fast. Following it forgets keys up to this much early. */
     private static final long MAX_SINGLE_CLOCK_STEP_MILLIS = 15 * 60_000;
 
+    /** A smaller change of the majority's offset in one update is drift or jitter, and a larger one is a step of their clocks. */
+    private static final long MAX_DRIFT_PER_UPDATE_MILLIS = 250;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
@@ -50,6 +53,10 @@ final class ClusterClock {
     private long anchorLogMillis;
 
     private long anchorNanos;
+
+    /** How much the majority's time has gained on the monotonic clock since {@code anchorNanos}, without its steps. */
+    private long driftMillis;
+
     private long offsetMillis;
     private long updateNanos;
 
@@ -83,6 +90,7 @@ final class ClusterClock {
         if (timeMillis > getSlewedLogMillis() + MAX_PUBLISHED_LEAD_MILLIS) {
             anchorLogMillis = timeMillis - MAX_PUBLISHED_LEAD_MILLIS;
             anchorNanos = time.getNanos();
+            driftMillis = 0;
         }
     }
 
@@ -95,7 +103,8 @@ final class ClusterClock {
     }
 
     private long getSlewedLogMillis() {
-        long elapsedMillis = (time.getNanos() - anchorNanos) / Timeouts.MILLISECOND_NANOS;
+        // While the host slews its wall clock, its monotonic clock can be fast by more than 1 / SLEW_DIVISOR.
+        long elapsedMillis = (time.getNanos() - anchorNanos) / Timeouts.MILLISECOND_NANOS + Math.min(0, driftMillis);
         return anchorLogMillis == 0 ? 0 : anchorLogMillis + elapsedMillis - Math.ceilDiv(elapsedMillis, SLEW_DIVISOR);
     }
 
@@ -121,8 +130,12 @@ final class ClusterClock {
             // are absent.
             long lowerBound = offsets[count - QUORUM_SIZE];
             long upperBound = offsets[QUORUM_SIZE - 1];
+            long previousOffsetMillis = wallOffsetMillis;
             wallOffsetMillis = Math.clamp(
                     hasMajoritySample ? wallOffsetMillis : selectFirstOffset(offsets, count), lowerBound, upperBound);
+            if (Math.abs(wallOffsetMillis - previousOffsetMillis) <= MAX_DRIFT_PER_UPDATE_MILLIS) {
+                driftMillis += wallOffsetMillis - previousOffsetMillis;
+            }
             hasMajoritySample = true;
             wallOffsetConfirmed |= IntStream.rangeClosed(0, count - QUORUM_SIZE)
                     .anyMatch(index -> offsets[index + QUORUM_SIZE - 1] - offsets[index] <= MAX_SKEW_MILLIS);

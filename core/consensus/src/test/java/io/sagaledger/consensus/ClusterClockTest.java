@@ -44,6 +44,24 @@ class ClusterClockTest {
                 .isCloseTo(errorMillis, within(500L));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void ignoresAnOwnerWhoseSlowClockIsBeingSlewed(int siteCount) {
+        var cluster = new TestCluster(1, 1);
+        TestNode slewedNode = cluster.getMemberNodes(0).getFirst();
+        slewedNode.wallClockErrorMillis = -HOUR_MILLIS;
+        slewedNode.clockRateErrorPpm = 68_000;
+        cluster.getMemberNodes(0).forEach(TestNode::startProcess);
+        cluster.runFor(10_000);
+        cluster.getMemberNodes(0).subList(siteCount, NodeIds.SITE_COUNT).forEach(TestNode::crashProcess);
+        cluster.commitEntries(0, 1);
+        assertThat(cluster.getNode(cluster.findOwner(0))).isSameAs(slewedNode);
+
+        cluster.runFor(120_000);
+
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+    }
+
     @Test
     void ignoresTwoClocksThatAreAheadWhenOnlyThreeSitesStart() {
         var cluster = new TestCluster(1, 1);

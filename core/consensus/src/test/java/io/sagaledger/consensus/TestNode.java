@@ -24,6 +24,9 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     long diskStalledUntilMillis;
     long pausedUntilMillis;
     long wallClockErrorMillis;
+    /** Set before the start. It applies to the monotonic clock and the wall clock, as a slew on Linux does. */
+    long clockRateErrorPpm;
+
     boolean applyPaused;
     /** By group, how long after its delivery an entry is applied. */
     IntToLongFunction applyDelayMillis = _ -> 0;
@@ -244,11 +247,11 @@ final class TestNode implements ConsensusListener, ConsensusClock {
 
     @Override
     public long getMonotonicNanos() {
-        return clockOriginNanos + cluster.nowMillis * Timeouts.MILLISECOND_NANOS;
+        return clockOriginNanos + cluster.nowMillis * (Timeouts.MILLISECOND_NANOS + clockRateErrorPpm);
     }
 
     @Override
     public long getWallMillis() {
-        return cluster.getWallMillis() + wallClockErrorMillis;
+        return cluster.getWallMillis() + wallClockErrorMillis + cluster.nowMillis * clockRateErrorPpm / 1_000_000;
     }
 }
