@@ -26,3 +26,4 @@ The same tester showed that the JDK accepts a certificate for the address in the
 ## The operator's commands
 
 `AdminClient` had the same mistake. `AdminTransport` now selects its addresses with `NodeAddresses` too. `LauncherIT.operatorCommandConnectsToTheSecondAddressOfAHostName` shows it.
+A model acting as an independent tester showed that probing `/readyz` there hid a drained node, and one without a quorum from `force-recovery`. These commands now probe `/healthz`.

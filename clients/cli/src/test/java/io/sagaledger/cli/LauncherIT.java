@@ -61,6 +61,7 @@ class LauncherIT {
                     """);
         });
         node.createContext("/v1/fees", exchange -> sendBody(exchange, "{\"fees\":[]}"));
+        node.createContext("/healthz", exchange -> sendBody(exchange, "{\"status\":\"ok\"}\n"));
         node.createContext("/readyz", exchange -> sendBody(exchange, readinessBody));
         node.start();
     }
@@ -144,6 +145,7 @@ class LauncherIT {
     @Test
     void operatorCommandConnectsToTheSecondAddressOfAHostName() throws Exception {
         Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+        readinessBody = "{\"code\":\"no_quorum\"}";
         node.createContext("/v1/cluster", exchange -> {
             exchange.sendResponseHeaders(403, -1);
             exchange.close();

@@ -24,11 +24,14 @@ public final class NodeAddresses {
 
     private final ClientConfig config;
     private final URI baseUrl;
+    private final String probePath;
     private final AtomicReference<Target> target;
 
     private final AtomicBoolean searching = new AtomicBoolean();
 
-    public NodeAddresses(ClientConfig config, URI baseUrl) {
+    /** Another address is used only if a node there passes the probe at {@code probePath}. */
+    public NodeAddresses(ClientConfig config, URI baseUrl, String probePath) {
+        this.probePath = probePath;
         this.config = config;
         this.baseUrl = baseUrl;
         target = new AtomicReference<>(new Target(0, baseUrl));
@@ -79,7 +82,7 @@ public final class NodeAddresses {
                         null,
                         null);
                 var candidate = new Target(index, URI.create(origin + baseUrl.getRawPath()));
-                if (isReadyNode(candidate)) {
+                if (passesProbe(candidate)) {
                     return candidate;
                 }
             }
@@ -90,11 +93,11 @@ public final class NodeAddresses {
     }
 
     /** The {@code Host} header has the address, for which a proxy can select another virtual host. That one must not get the token. */
-    private boolean isReadyNode(Target candidate) throws NoSuchAlgorithmException {
+    private boolean passesProbe(Target candidate) throws NoSuchAlgorithmException {
         HttpClient http = createHttpClientBuilder(candidate).build();
         try {
             return http.sendAsync(
-                            HttpRequest.newBuilder(ApiUrls.appendPath(candidate.url(), "/readyz"))
+                            HttpRequest.newBuilder(ApiUrls.appendPath(candidate.url(), probePath))
                                     .build(),
                             HttpResponse.BodyHandlers.ofString())
                     .orTimeout(NodeConnection.PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

@@ -66,7 +66,7 @@ final class NodeConnection implements AutoCloseable {
     NodeConnection(ClientConfig config, URI baseUrl) {
         this.config = config;
         this.baseUrl = baseUrl;
-        addresses = new NodeAddresses(config, baseUrl);
+        addresses = new NodeAddresses(config, baseUrl, "/readyz");
     }
 
     boolean isReady() {

@@ -34,9 +34,10 @@ final class AdminTransport implements AutoCloseable {
         firstAddressClient = config.createHttpClientBuilder().build();
     }
 
-    /** A node receives {@code request} at most once. After a failure, later requests go to the next address that is ready. */
+    /** A node receives {@code request} at most once. After a failure, later requests go to the next address that has a node, ready or not. */
     HttpResponse<byte[]> sendRequest(URI node, AdminRequest request) throws IOException, InterruptedException {
-        NodeAddresses addresses = addressesByNode.computeIfAbsent(node, url -> new NodeAddresses(config, url));
+        NodeAddresses addresses =
+                addressesByNode.computeIfAbsent(node, url -> new NodeAddresses(config, url, "/healthz"));
         var destination = new Destination(node, addresses.getTarget());
         try {
             return sendToDestination(addresses, destination, request);
