@@ -17,7 +17,7 @@ Until three clocks have agreed, a node skips the samples that are more than 2 s 
 clock for at most 15 minutes beyond the log, because the log itself can be ahead. An entry from a node that kept running corrects a restarted one in the same way.
 
 The host's monotonic clock outlasts a process. So a node stores its estimate's offset from that clock in `clock-offset`, with the kernel's boot id, once three clocks have agreed. Its next process continues from that
-offset as a running node would, if one sample is within 2 s of it. It costs a small synced file per start and per change of 250 ms, which older releases ignore.
+offset as a running node would, if another site's sample is within 2 s of it. It costs a small synced file per start and per change of 250 ms, which older releases ignore.
 
 ## What remains
 
@@ -36,3 +36,9 @@ no coincidence, because a hardware clock in local time is off by whole hours. It
 `ClusterClockTest.ignoresClocksThatAreBehindTheLogWhenOnlyThreeSitesRestart`. `ignoresWrongClocksWhenOnlyThreeSitesRestartWithoutAReboot` and `ClockOffsetFileTest` cover the stored offset. `ignoresAClockThatIsSlowByLessThanTheOutageWhenOnlyThreeSitesRestart`, in which the hosts reboot, is expected to fail.
 
 On real processes, three sites restarted after 40 s with one clock 30 s slow, and then with two clocks an hour fast. Log time was within 0.1 s both times.
+
+## Regressions of the stored offset
+
+A model acting as an independent tester found two, each with two sites away. A stopped host's clock gained 5 s, and its own sample confirmed the stored offset, which had drifted with it; log time jumped by 5 s.
+And while the log was 12 s ahead, the right clock counted as slow, so two fast clocks moved log time by an hour. Only another site now confirms the offset, and no clock that agrees with it is skipped.
+After a reboot the second case remains. `ClusterClockTest.ignoresTheDriftOfAStoppedNodesClock` and `ignoresTwoFastClocksAtARestartWhileTheLogIsAhead` show them.

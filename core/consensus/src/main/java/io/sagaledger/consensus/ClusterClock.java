@@ -5,6 +5,7 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -131,8 +132,8 @@ final class ClusterClock {
             long lowerBound = offsets[count - QUORUM_SIZE];
             long upperBound = offsets[QUORUM_SIZE - 1];
             long previousOffsetMillis = wallOffsetMillis;
-            wallOffsetMillis = Math.clamp(
-                    hasMajoritySample ? wallOffsetMillis : selectFirstOffset(offsets, count), lowerBound, upperBound);
+            wallOffsetMillis =
+                    Math.clamp(hasMajoritySample ? wallOffsetMillis : selectFirstOffset(), lowerBound, upperBound);
             if (Math.abs(wallOffsetMillis - previousOffsetMillis) <= MAX_DRIFT_PER_UPDATE_MILLIS) {
                 driftMillis += wallOffsetMillis - previousOffsetMillis;
             }
@@ -140,8 +141,11 @@ final class ClusterClock {
             wallOffsetConfirmed |= IntStream.rangeClosed(0, count - QUORUM_SIZE)
                     .anyMatch(index -> offsets[index + QUORUM_SIZE - 1] - offsets[index] <= MAX_SKEW_MILLIS);
             if (!wallOffsetConfirmed) {
-                wallOffsetMillis =
-                        Math.max(wallOffsetMillis, skipSlowClocks(lowerBound, offsets[count - 2], offsets[count - 1]));
+                // A clock that agrees with the previous estimate is not slow, even if the log is ahead of it.
+                long minOffsetMillis = Math.min(
+                        skipSlowClocks(lowerBound, offsets[count - 2], offsets[count - 1]),
+                        findPreviousOffset(_ -> true).orElse(Long.MAX_VALUE));
+                wallOffsetMillis = Math.max(wallOffsetMillis, minOffsetMillis);
             }
         }
         long newOffsetMillis = computeOffsetMillis();
@@ -150,13 +154,19 @@ final class ClusterClock {
         }
     }
 
-    /** Continues the estimate of the previous process if a clock still agrees with it, and otherwise starts as low as the samples allow. */
-    private long selectFirstOffset(long[] offsets, int count) {
+    /** Returns the estimate of the previous process if the clock of a site that satisfies {@code siteFilter} still agrees with it. */
+    private OptionalLong findPreviousOffset(IntPredicate siteFilter) {
         return time.getPreviousOffsetMillis().stream()
-                .filter(previous -> Arrays.stream(offsets, 0, count)
-                        .anyMatch(offset -> Math.abs(offset - previous) <= MAX_SKEW_MILLIS))
-                .findFirst()
-                .orElse(Long.MIN_VALUE);
+                .filter(previous -> IntStream.range(0, SITE_COUNT)
+                        .filter(site ->
+                                siteFilter.test(site) && !time.hasElapsed(sampleNanos[site], SAMPLE_LIFETIME_NANOS))
+                        .anyMatch(site -> Math.abs(siteOffsetMillis[site] - previous) <= MAX_SKEW_MILLIS))
+                .findFirst();
+    }
+
+    /** The local wall clock drifts with the monotonic one, so it cannot confirm the previous estimate. Without one, this starts as low as the samples allow. */
+    private long selectFirstOffset() {
+        return findPreviousOffset(site -> site != localSite).orElse(Long.MIN_VALUE);
     }
 
     /**

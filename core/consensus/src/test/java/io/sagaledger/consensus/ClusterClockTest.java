@@ -62,6 +62,50 @@ class ClusterClockTest {
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
     }
 
+    /** Restarts the owner on its former monotonic clock, as one of three sites. */
+    private static void restartOwnerWithoutAReboot(TestCluster cluster, long driftMillis) {
+        List<TestNode> members = cluster.getMemberNodes(0);
+        TestNode owner = members.getFirst();
+        long offsetMillis =
+                owner.consensus.getClockStatus().confirmedOffsetMillis().orElseThrow();
+        List.of(owner, members.get(3), members.get(4)).forEach(TestNode::crashProcess);
+        owner.wallClockErrorMillis += driftMillis;
+        owner.disk.diskState = DiskState.INTACT;
+        owner.startOnSameClock(OptionalLong.of(offsetMillis + driftMillis));
+        cluster.runFor(5_000);
+    }
+
+    /** The monotonic clock drifts with the wall clock, so the stored offset agrees with that one. */
+    @Test
+    void ignoresTheDriftOfAStoppedNodesClock() {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        cluster.commitEntries(0, 1);
+
+        restartOwnerWithoutAReboot(cluster, 5_000);
+
+        assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(5_000, within(500L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void ignoresTwoFastClocksAtARestartWhileTheLogIsAhead(int firstFastIndex) {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.forEach(node -> node.wallClockErrorMillis = 12_000);
+        cluster.runFor(1_000);
+        cluster.commitEntries(0, 1);
+        members.forEach(node -> node.wallClockErrorMillis = 0);
+        cluster.runFor(1_000);
+        members.subList(firstFastIndex, firstFastIndex + 2).forEach(node -> node.wallClockErrorMillis = HOUR_MILLIS);
+
+        restartOwnerWithoutAReboot(cluster, 0);
+
+        assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(members.getFirst().wallClockErrorMillis, within(500L));
+        assertThat(commitAndMeasureLead(cluster)).isBetween(0L, 12_500L);
+    }
+
     @Test
     void ignoresTwoClocksThatAreAheadWhenOnlyThreeSitesStart() {
         var cluster = new TestCluster(1, 1);
