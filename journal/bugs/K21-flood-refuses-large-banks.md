@@ -29,6 +29,13 @@ No rate is reserved by seniority. Two floods share equally, and a newcomer that 
 - The backlog of the flood's first moments drains more slowly, because the steady load is no longer refused for it.
 - A demand within 40% of the next is no flood, so both get the share, as before. So does a flood that rises slowly, or starts under a limit, at other nodes than a heavier bank's, because those see only its admitted rate.
 
+## What remains on a real cluster
+
+`noisy-neighbor` ran on nine cores of a busy host, with 10 shards, one steady bank at 105,000/s and a flood of 300,000/s for 20 s. The steady bank had 368,775 refusals before the fix and 49,397 after it, in one run each.
+
+In a third run with counters, the admission controller had not throttled the steady bank in any sample of the three nodes that were read. Its 38,854 refusals came from the shards' owners, in about the first 7 s of the flood. An owner refuses all
+participants alike when a destination is [hot](../../docs/admission.md#a-hot-shard), or its own capacity or storage is exhausted. The counters did not tell those apart. No fix was tried for that part, and no test shows it, because `ClusterModel` has no shards.
+
 ## Failed attempts
 
 Forgetting the demands when the limit ended refused the steady banks for the backlog that a short flood had left. Trusting the served rate in a limit's first 2 s refused them at the flood's own node, whose estimate was 20% too low.
