@@ -72,6 +72,9 @@ class ForcedRecoveryTest {
         waitUntilBlocked("s3n1");
         String report = CommandOutput.captureOutput(
                 0, "cluster", "force-recovery", "--accept-data-loss", "--cluster=" + cluster.getDirectory());
+        assertThat(report)
+                .contains("s1n1 does not answer", "s2n1 does not answer")
+                .doesNotContain("s3n1 does not answer");
         String newToken = createParticipant("s3", "new").get("token").asText();
         createCaller("s3")
                 .getResult(

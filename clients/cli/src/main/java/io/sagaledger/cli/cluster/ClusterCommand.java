@@ -285,8 +285,8 @@ public final class ClusterCommand {
         // revoked.
         try (ClusterApi client = new ClusterApi(connection.createConfig());
                 ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
-            List<ClusterApi.Node> nodes =
-                    nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
+            ClusterApi.Placement placement = client.getPlacement();
+            List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
             List<String> refusals = new ArrayList<>();
             for (ClusterApi.Node node : nodes) {
@@ -295,6 +295,11 @@ public final class ClusterCommand {
                 state = state.or(() -> initialClient.findLocalState(node));
                 if (state.isEmpty() && nodeId != null) {
                     throw new IOException("node=%s does not answer".formatted(nodeId));
+                }
+                if (state.isEmpty()) {
+                    System.out.printf(
+                            "%s does not answer. Unless its peers hear it, a recovery omits its replicas of shards %s.%n",
+                            node.id(), node.shards());
                 }
                 List<Integer> shards =
                         state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
@@ -312,6 +317,11 @@ public final class ClusterCommand {
             }
             refusals.forEach(refusal -> System.err.println("Not forced: " + refusal));
             if (!forcedShards.isEmpty()) {
+                placement.moves().stream()
+                        .filter(move -> move.switched() && forcedShards.contains(move.shard()))
+                        .forEach(move -> System.out.printf(
+                                "The recovery omits the replica of shard %d on %s, which is the source of an unfinished move.%n",
+                                move.shard(), move.source()));
                 LostControlsReport.printReport(connection.createConfig(), forcedShards);
             } else if (refusals.isEmpty()) {
                 System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
