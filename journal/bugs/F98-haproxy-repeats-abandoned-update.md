@@ -23,4 +23,5 @@ Cost: a client that shuts down its sending side before the response can lose tha
 ## Second attempt
 
 A model acting as an independent tester showed that the backend of batches lacked the option, and still delivered an abandoned unfreeze in 5 of 5 cases. The option is now in `defaults`.
+HAProxy 2.6 also misses the close if the body arrives after its first connection attempt, so it now waits for every body below 8 KiB. A larger or streamed batch is K3's delay outside the node.
 `HaproxyConfigTest.doesNotDeliverABatchWhoseClientHasLeft` shows it.

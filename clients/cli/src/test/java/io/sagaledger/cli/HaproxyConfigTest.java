@@ -135,8 +135,11 @@ class HaproxyConfigTest {
         node.stop(0);
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.getOutputStream()
-                    .write("POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"
+                    .write("POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n"
                             .getBytes(StandardCharsets.UTF_8));
+            // HAProxy misses the close if the body arrives after the first connection attempt.
+            Thread.sleep(50);
+            socket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
             Thread.sleep(200);
         }
         Thread.sleep(1_000);
