@@ -22,3 +22,8 @@ If no connected node knows a revocation, the forced recovery loses that revocati
 ## Tests
 
 `RevokedTokenTest` and `OperatorRoleTest.refusesARouteWithoutQuorumIfAPeerKnowsTheRevocation`. `OperatorRoleTest.refusesARevokedTokenAtANodeThatHasNotAppliedTheRevocation` shows the remainder, and is expected to fail.
+
+## A regression
+
+A model acting as an independent tester showed that `force-recovery` exited with 1, which means that nothing changed, when one cut-off node refused and the others had discarded writes.
+It now exits with 3 then, and with 4 if a response is lost. `PartialForcedRecoveryTest` shows it.

@@ -6,6 +6,7 @@ import io.sagaledger.cli.api.Table;
 import io.sagaledger.client.ApiJson;
 import io.sagaledger.client.admin.RefusedException;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.command.RootCommand;
 import io.sagaledger.server.config.ClusterDirectory;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
@@ -267,7 +268,7 @@ public final class ClusterCommand {
     @Command(
             name = "force-recovery",
             description = "Finish the blocked recoveries with only the connected sites. Read the runbook first.")
-    void forceRecovery(
+    int forceRecovery(
             @Mixin ConnectionOptions connection,
             @Parameters(paramLabel = "NODE", arity = "0..1", description = "Default: every node that answers.")
                     @Nullable
@@ -289,6 +290,7 @@ public final class ClusterCommand {
             List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
             List<String> refusals = new ArrayList<>();
+            boolean outcomeUnknown = false;
             for (ClusterApi.Node node : nodes) {
                 Optional<ClusterApi.LocalState> state = client.findLocalState(node);
                 ClusterApi nodeClient = state.isPresent() ? client : initialClient;
@@ -310,6 +312,10 @@ public final class ClusterCommand {
                         // A node that is cut off must not prevent the recovery of the others.
                         refusals.add("node=%s: %s".formatted(node.id(), refusal.getMessage()));
                         continue;
+                    } catch (IOException exception) {
+                        System.err.printf("Possibly forced: node=%s: %s%n", node.id(), exception.getMessage());
+                        outcomeUnknown = true;
+                        continue;
                     }
                     forcedShards.addAll(shards);
                     System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
@@ -323,12 +329,16 @@ public final class ClusterCommand {
                                 "The recovery omits the replica of shard %d on %s, which is the source of an unfinished move.%n",
                                 move.shard(), move.source()));
                 LostControlsReport.printReport(connection.createConfig(), forcedShards);
-            } else if (refusals.isEmpty()) {
+            } else if (refusals.isEmpty() && !outcomeUnknown) {
                 System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
             }
-            if (!refusals.isEmpty()) {
+            if (outcomeUnknown) {
+                return RootCommand.EXIT_OUTCOME_UNKNOWN;
+            }
+            if (!refusals.isEmpty() && forcedShards.isEmpty()) {
                 throw new IOException("%d nodes with blocked shards refused the request".formatted(refusals.size()));
             }
+            return refusals.isEmpty() ? 0 : ApiInvocation.EXIT_NEGATIVE_RESULT;
         }
     }
 
