@@ -88,6 +88,27 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F83: A repeated `remove-node` exits before the copy has finished](F83-repeated-remove-node-exits-early.md)
 - [F84: A forced recovery discards the writes of a survivor with a slow disk](F84-forced-recovery-omits-slow-disk.md)
 - [F85: After a forced recovery, one unavailable shard delays other holds and freezes](F85-unreconciled-peer-delays-timers.md)
+- [F86: A committed group is aborted after a forced recovery](F86-committed-group-is-aborted.md)
+- [F87: A replica that is fenced during its removal is deleted](F87-fenced-replica-is-deleted.md)
+- [F88: A forced recovery that had no effect loses writes later](F88-forced-recovery-stays-armed.md)
+- [F93: A late retry of a lost group pays its surviving legs again](F93-late-retry-pays-surviving-legs.md)
+- [F94: A deletion on one shard disables the check of an event cursor](F94-deletion-disables-cursor-check.md)
+- [F98: HAProxy repeats an abandoned unfreeze, which undoes a later freeze](F98-haproxy-repeats-abandoned-update.md)
+- [F105: `archive reencrypt` failed on pins of root and on foreign files](F105-reencrypt-fails-on-pins-and-foreign-files.md)
+- [F106: `backup` refused a new volume](F106-backup-refuses-new-volume.md)
+- [F107: One unreadable object could stop the failover of uploads](F107-unreadable-object-stops-upload-failover.md)
+- [F108: A hung retired archive hid the copy of its history](F108-hung-retired-archive-hides-copy.md)
+- [F112: Beside a flood, a quarter of the capacity stays idle](F112-flood-leaves-capacity-idle.md)
+- [F113: A takeover gets a steady large bank refused](F113-takeover-limits-large-bank.md)
+- [F116: A lead of log time was not shared between nodes](F116-log-time-lead-is-not-shared.md)
+- [F117: A reconciliation misses losses if the shards' log times differ](F117-reconciliation-trusts-log-times.md)
+- [F118: A full backup could not be restored after its archive was retired](F118-full-backup-needs-retired-archive.md)
+- [F119: A segment with a damaged key id was never uploaded again](F119-damaged-key-id-stops-releases.md)
+- [F120: A self-contained full backup was refused without the key file](F120-self-contained-backup-needs-key.md)
+- [F121: `remove-node` could not remove the dead destination of a waiting move](F121-remove-node-refuses-dead-destination.md)
+- [F125: A viewer's reads get an admin's read refused](F125-viewer-delays-admin-reads.md)
+- [F126: One bank's timeouts keep the others from a healthy replica](F126-timeouts-renew-shared-backoff.md)
+- [F129: One clock that is being slewed puts log time ahead](F129-slewed-clock-moves-log-time.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
@@ -99,13 +120,13 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [K9: A group's held leg credits a suspended bank](K9-group-credits-suspended-bank.md)
 - [K10: Identifiers repeat if log time was ahead in the lost entries](K10-lost-identifiers-with-wrong-clocks.md)
 - [K11: A cut-off node accepts a revoked token on its local routes](K11-revoked-token-at-cut-off-node.md)
-- [K12: Sessions under a retired authority last until a restart](K12-retired-authority-keeps-connections.md)
+- [K12: Sessions under a retired authority lasted until a restart](K12-retired-authority-keeps-connections.md)
 - [K13: A cluster and its restored copy can both accept payments](K13-source-runs-after-restore.md)
 - [K14: Shards move to replicas that are still replaying](K14-handover-to-replaying-replica.md)
 - [K15: Throughput collapses when all links suddenly fill](K15-collapse-on-full-links.md)
 - [K16: A reboot during a move blocks the shard while one site is away](K16-reboot-during-a-move.md)
 - [K17: A snapshot that is older than the start of the log](K17-snapshot-older-than-the-log.md)
-- [K18: A node halts when another process takes its volume's last byte](K18-last-byte-halts-node.md)
+- [K18: A node halted when another process took its volume's last byte](K18-last-byte-halts-node.md)
 - [K19: A reboot blocks a shard while two sites are away](K19-reboots-without-two-sites.md)
 - [K20: One fault fails requests elsewhere on machines with CPU steal](K20-one-fault-fails-requests-on-starved-hosts.md)
 - [K21: A flood gets a steady load near the capacity refused](K21-flood-refuses-large-banks.md)
@@ -120,4 +141,9 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [K30: The upgrade from 0.2.0 needs a full stop](K30-upgrade-from-0.2.0-needs-a-stop.md)
 - [L4: A node whose data directory was deleted stays ready](L4-deleted-data-directory.md)
 - [L11: A minority site forwards a transfer after 3 s](L11-minority-forwards-write.md)
+- [T1: bench reports a 424 as a wrong answer, and skips old sagas](T1-bench-misjudges-archived-sagas.md)
+- [T2: Weakened and deleted tests of admission and re-replication](T2-weakened-admission-tests.md)
 - [T3: The simulator accepts an unavailable archive without an outage](T3-simulator-accepts-unavailable-archive.md)
+- [T3: The relaxed freeze rule, and no check of retention](T3-relaxed-and-missing-checks.md)
+- [T4: Tests that CI skips](T4-tests-that-ci-skips.md)
+- [T5: Tests that failed only sometimes](T5-unstable-tests.md)
