@@ -23,6 +23,11 @@ public final class DetachedState {
         return state.settings.getSettings();
     }
 
+    /** Returns, on the control shard, whether an account shard has not confirmed the latest settings. */
+    public boolean hasUnconfirmedSettings() {
+        return state.settings.getEnforcedVersion() < getSettings().version();
+    }
+
     /** Discards the properties set up to settings version {@code lastVersion}, including those still in a channel. */
     public void discardProperties(long lastVersion) {
         state.settings.discardProperties(lastVersion);

@@ -10,8 +10,18 @@ import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.engine.runtime.RestoredState;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.operation.settings.PutProperty;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.channel.MessageQueue;
+import io.sagaledger.replica.log.RuntimeState;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineConfig;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -46,6 +56,42 @@ class DetachedStateTest {
         }
         assertThat(machine.getSettings().properties()).containsOnlyKeys("later");
         assertThat(machine.getSettings().participants()).containsOnlyKeys("bank");
+    }
+
+    @Test
+    void keepsTheRestoredRetentionAfterAnUndeliveredChange() {
+        int controlShard = TestCluster.SHARDING.getControlShard();
+        TestReplica control = cluster.getOwner(controlShard);
+        var _ = cluster.startRequest(
+                Principal.OPERATOR,
+                new PutRetention(0, 0, Patch.ofAbsent(), Patch.of("file:///source"), Retention.DEFAULT));
+        var channels = new ChannelState(TestCluster.SHARDING.getGroupCount());
+        for (TestReplica.SentMessage message : control.outbox) {
+            ByteWriter payload = new ByteWriter();
+            payload.writeRaw(message.bytes(), 0, message.bytes().length);
+            channels.appendMessage(message.destination(), payload);
+        }
+        assertThat(channels.getOutboxes().getLastSequence(0)).isOne();
+        Retention retention = Retention.DEFAULT.withArchiveUrl("file:///restored");
+
+        var state = new RestoredState(
+                new SagaConfig(controlShard, TestCluster.SHARDING, 0),
+                encodeChunks(new RuntimeState(FeatureLevel.LATEST, channels)
+                        .takeSnapshot(control.machine.takeSnapshot()))::remove);
+        state.replaceRetention(retention);
+        MessageQueue outbox = RuntimeState.restore(
+                        controlShard, FeatureLevelConfig.DEFAULT, encodeChunks(state.takeSnapshot())::remove)
+                .getChannels()
+                .getOutboxes()
+                .loadQueue(0);
+        for (long sequence = 1; sequence <= outbox.getLastSequence(); sequence++) {
+            ByteReader message = outbox.get(sequence);
+            var _ = ChannelState.Header.readFrom(message);
+            replica.machine.applyMessage(controlShard, MessageCodec.readMessage(message));
+        }
+
+        assertThat(replica.machine.getSettings().retention()).isEqualTo(retention);
+        assertThat(replica.machine.getSettings()).isEqualTo(state.getMachine().getSettings());
     }
 
     @Test

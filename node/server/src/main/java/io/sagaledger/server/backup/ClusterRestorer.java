@@ -237,7 +237,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         try (ShardArchive archive = openArchive(shard)) {
             RestoredState state = decodeState(archive, shard);
             state.getMachine().discardProperties(settingsVersion);
-            state.getMachine().replaceRetention(retention);
+            state.replaceRetention(retention);
             LogPosition cut = archive.getPosition();
             archive.writeReplica(
                     fileSystem,
