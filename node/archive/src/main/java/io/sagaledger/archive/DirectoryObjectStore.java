@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -72,8 +73,8 @@ final class DirectoryObjectStore implements ObjectStore {
         PosixFileAttributeView target =
                 Files.getFileAttributeView(newFile, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
         if (!target.getOwner().equals(replaced.owner())) {
-            target.setGroup(replaced.group());
             target.setOwner(replaced.owner());
+            target.setGroup(replaced.group());
         }
     }
 
@@ -105,12 +106,22 @@ final class DirectoryObjectStore implements ObjectStore {
         createDirectory(parent);
         try {
             Files.createDirectory(directory);
+            inheritOwnership(parent, directory);
         } catch (FileAlreadyExistsException error) {
             if (!Files.isDirectory(directory)) {
                 throw new IOException(directory + " is not a directory", error);
             }
         }
         syncDirectory(parent);
+    }
+
+    /** Keeps a directory that root creates usable by the nodes, whatever its umask. */
+    private static void inheritOwnership(Path parent, Path directory) throws IOException {
+        try {
+            copyOwnership(parent, directory);
+        } catch (FileSystemException _) {
+            // Other users cannot change an owner, and their umask decides.
+        }
     }
 
     private static void syncDirectory(Path directory) throws IOException {

@@ -10,6 +10,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,22 @@ class DirectoryObjectStoreTest implements ObjectStoreContract {
 
         assertThat(Files.readAttributes(file, "unix:uid,gid,size"))
                 .isEqualTo(Map.of("uid", 12_345, "gid", 12_346, "size", 2L));
+    }
+
+    @Test
+    void givesNewDirectoriesTheOwnerOfTheirParent() throws IOException {
+        store.putObject("cluster/nodes/0", new byte[0]);
+        Path parent = root.resolve("cluster");
+        assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can change a file's owner");
+        Files.setAttribute(parent, "unix:uid", 12_345);
+        Files.setAttribute(parent, "unix:gid", 12_346);
+
+        store.putObject("cluster/pins/0/1", new byte[0]);
+
+        for (String name : List.of("pins", "pins/0")) {
+            assertThat(Files.readAttributes(parent.resolve(name), "unix:uid,gid"))
+                    .isEqualTo(Map.of("uid", 12_345, "gid", 12_346));
+        }
     }
 
     @Test
