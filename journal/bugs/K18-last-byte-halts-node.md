@@ -18,6 +18,6 @@ The cost is that a waiting start does not listen yet, and shows only in the log.
 
 ## Tests
 
-`FullVolumeTest` runs the storage with most writes failing, and `DiskSpaceRetryTest` gets a real ENOSPC from `/dev/full`. They replace a simulator scenario, because the simulator's single thread cannot block in a write. Its full disks still halt a node.
+`FullVolumeTest` runs the storage with most writes failing, and `DiskSpaceRetryTest` gets a real ENOSPC from `/dev/full`. `FullVolumeNodeTest` checks that the storage and the placement of a whole node wait. They replace a simulator scenario, because the simulator's single thread cannot block in a write. Its full disks still halt a node.
 
 On real processes under load, a node's tmpfs was filled twice while it ran, and before two starts. It kept running, and was caught up within 9 s of each release. All 361,500 transfers at another site got 200.

@@ -142,7 +142,13 @@ public final class Node implements AutoCloseable {
         int level =
                 Math.max(context.requests.getSettings().featureLevel(), context.descriptions.getHighestActiveLevel());
         if (level > context.featureLevel.getLevel()) {
-            context.threads.storageWrites.execute(() -> context.featureLevel.raiseLevel(level));
+            context.threads.storageWrites.execute(() -> {
+                try {
+                    context.featureLevel.raiseLevel(level);
+                } catch (UncheckedIOException error) {
+                    replicas.reportStorageError(error);
+                }
+            });
         }
     }
 

@@ -102,8 +102,8 @@ final class NodeReplicas {
     }
 
     /** A stop fails the writes that wait for space, which is equivalent to a crash and needs no error status. */
-    private void reportStorageError(Throwable error) {
-        if (threads.isStopping() && resources.diskSpace.isFull()) {
+    void reportStorageError(Throwable error) {
+        if (threads.isStopping() && (resources.diskSpace.isFull() || resources.diskSpace.hasAbandonedWrite())) {
             LOG.warn("Stopping without the completion of a write: {}", error.toString());
         } else {
             context.onFatalError.accept(error);

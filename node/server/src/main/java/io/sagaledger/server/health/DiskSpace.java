@@ -37,6 +37,7 @@ public final class DiskSpace {
     private final long requiredReserveBytes;
     private volatile long freeBytes = ShardCapacity.UNLIMITED_BYTES;
     private volatile boolean full;
+    private volatile boolean writeAbandoned;
     private volatile long nextWarningNanos = System.nanoTime();
 
     /** The reserve is for the WAL, checkpoints and index merges, and for the history of the sagas that are in flight. */
@@ -53,10 +54,16 @@ public final class DiskSpace {
         }
         return new SpaceAwaitingFileSystem(fileSystem, error -> {
             if (isStopping.getAsBoolean()) {
+                writeAbandoned = true;
                 throw error;
             }
             delayRetry(error);
         });
+    }
+
+    /** Returns whether the stop of the node has failed a write that waited for space. */
+    public boolean hasAbandonedWrite() {
+        return writeAbandoned;
     }
 
     private boolean isLocalVolume() {
