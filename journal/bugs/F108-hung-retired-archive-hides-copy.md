@@ -13,3 +13,9 @@ A node tries last the archives that did not answer their latest read. Any fixed 
 ## Test
 
 `ArchiveSelectionTest.readsACopyBeforeARetiredArchiveThatHasNotAnswered`.
+
+## Regression
+
+A model acting as an independent tester found that one failed read left the current archive last for ever, because no read reached it while the retired one answered. When that hung later, reads got 424 for 21 s.
+The node's periodic probe of the current archive now clears the failure. A rehearsal does not probe its read-only archive, so there only a read does.
+The test is `ArchiveSelectionTest.readsTheCurrentArchiveFirstAgainOnceItsProbeSucceeds`.

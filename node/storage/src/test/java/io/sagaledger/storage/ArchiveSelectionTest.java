@@ -3,6 +3,7 @@ package io.sagaledger.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.archive.ForwardingObjectStore;
+import io.sagaledger.archive.MemoryObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.storage.archive.ArchivePorts;
@@ -11,6 +12,7 @@ import io.sagaledger.storage.archive.MonitoredStore;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Which archive a node reads, and what it records about each. The first archive has the only copy of the history. */
@@ -61,6 +63,41 @@ class ArchiveSelectionTest {
         shard.store.setOutage(() -> false);
         shard.getStore("second").setOutage(() -> true);
         shard.replicas.getFirst().verifyRecords();
+    }
+
+    @Test
+    void readsTheCurrentArchiveFirstAgainOnceItsProbeSucceeds() throws IOException {
+        MemoryObjectStore current = shard.getStore("second");
+        for (String key : shard.listKeys("")) {
+            current.putObject(key, shard.store.readObject(key));
+        }
+        shard.setUrl("second");
+        shard.runSeconds(3, 0);
+        current.setOutage(() -> true);
+        assertThat(shard.countRecords(1)).isEqualTo(1);
+        current.setOutage(() -> false);
+        shard.runSeconds(1, 0);
+        shard.store.setOutage(() -> true);
+
+        shard.replicas.getFirst().verifyRecords();
+
+        assertThat(shard.store.getFailedRequestCount()).isZero();
+    }
+
+    @Test
+    void replacesADamagedCopyOfTheCatalog() throws IOException {
+        shard.setUrl("second");
+        shard.runSeconds(3, 0);
+        MemoryObjectStore current = shard.getStore("second");
+        current.putObject(TestCluster.CLUSTER_ID + "/catalogs/" + TestNode.SHARD, new byte[8]);
+
+        shard.timeMillis += Duration.ofMinutes(5).toMillis();
+        shard.runSeconds(2, 0);
+
+        assertThat(new CatalogCopy(current, TestCluster.CLUSTER_ID, TestNode.SHARD)
+                        .readCatalog()
+                        .computeFormerEndPages("second"))
+                .containsOnlyKeys(ArchivingShard.URL);
     }
 
     @Test

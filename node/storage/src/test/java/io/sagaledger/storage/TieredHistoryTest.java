@@ -422,6 +422,30 @@ class TieredHistoryTest {
     }
 
     @Test
+    void dropsHistoryOnALateNodeOnceItCanReadTheIndexesBelowALostOneOfAParent() throws IOException {
+        TestNode lateNode = shard.cluster.nodes.getLast();
+        lateNode.archiveStores = _ -> shard.getStore("empty");
+        shard.runSeconds(30, 40);
+        shard.runSeconds(15, 0);
+        long localBytes = shard.countFileBytes(lateNode.id, "history-");
+        for (String key : shard.listKeys(".children")) {
+            shard.store.deleteObject(key.replace(".children", ".index-0"));
+        }
+        String segmentIndexKey = shard.listKeys(".pages").getFirst().replace(".pages", ".index-0");
+        byte[] segmentIndex = shard.store.readObject(segmentIndexKey);
+        shard.store.deleteObject(segmentIndexKey);
+
+        lateNode.archiveStores = shard::getStore;
+        shard.runSeconds(5, 0);
+        assertThat(shard.countFileBytes(lateNode.id, "history-")).isPositive().isEqualTo(localBytes);
+
+        shard.store.putObject(segmentIndexKey, segmentIndex);
+        shard.runSeconds(5, 0);
+        assertLocalHistoryIsDropped();
+        shard.replicas.getLast().verifyRecords();
+    }
+
+    @Test
     void keepsMergingAfterAnIndexIsLost() throws IOException {
         archiveEntries();
         for (String key : shard.listKeys(".index-0")) {

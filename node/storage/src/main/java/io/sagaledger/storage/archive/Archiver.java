@@ -162,6 +162,10 @@ public final class Archiver {
         String url = uploadUrl;
         if (scrubDue) {
             scrubDue = false;
+            // No read reaches an archive that comes last while a former one answers.
+            if (url != null && getStoreAccess().isBetterThan(ArchiveAccess.UNREACHABLE)) {
+                archive.recordRead(url, true);
+            }
             scrubber.advanceSecond(createObjects(catalog), catalog, log != null, nowMillis);
             missingPages.advanceSecond(log != null, this::getStoreAccess, historyCutoffMillis);
         }
@@ -217,6 +221,9 @@ public final class Archiver {
             if (update != null && url != null && nowMillis >= nextListingMillis) {
                 runStep(() -> {
                     update.replaceMissingSegments(url);
+                    if (!catalog.computeFormerEndPages(url).isEmpty()) {
+                        openCatalogCopy(url).replaceIfUnreadable(catalog);
+                    }
                     nextListingMillis = nowMillis + LISTING_INTERVAL_MILLIS;
                 });
             }
@@ -236,10 +243,13 @@ public final class Archiver {
     private void copyCatalog(String url, ArchiveCatalog catalog) throws IOException {
         Map<String, Long> formerEndPages = catalog.computeFormerEndPages(url);
         if (!formerEndPages.isEmpty() && !formerEndPages.equals(copiedEndPages)) {
-            new CatalogCopy(archive.getPorts().stores().getStore(url), archive.getClusterId(), context.shard())
-                    .writeCatalog(catalog);
+            openCatalogCopy(url).writeCatalog(catalog);
         }
         copiedEndPages = formerEndPages;
+    }
+
+    private CatalogCopy openCatalogCopy(String url) throws IOException {
+        return new CatalogCopy(archive.getPorts().stores().getStore(url), archive.getClusterId(), context.shard());
     }
 
     private void proposeCatalog(ArchiveCatalog catalog, long epoch, Consumer<ByteWriter> log) {
@@ -260,7 +270,7 @@ public final class Archiver {
                 count < MAX_CHECKED_SEGMENTS_PER_TASK
                         && checkedPage < catalog.bounds().releasedPage();
                 count++) {
-            ArchivedRange segment = source.checkSegment(catalog, checkedPage);
+            ArchivedRange segment = source.checkReleasedSegment(catalog, checkedPage);
             checkedPage = Math.min(segment.endPage(), catalog.bounds().releasedPage());
         }
     }

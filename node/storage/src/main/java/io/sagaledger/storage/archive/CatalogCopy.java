@@ -39,6 +39,13 @@ public record CatalogCopy(ObjectStore store, String clusterId, int shard) {
         store.putObject(formatKey(), content.toByteArray());
     }
 
+    /** Replaces a missing or damaged copy. */
+    void replaceIfUnreadable(ArchiveCatalog catalog) throws IOException {
+        if (!hasVersion(1)) {
+            writeCatalog(catalog);
+        }
+    }
+
     private boolean hasVersion(long minVersion) {
         try {
             return readCatalog().version() >= minVersion;

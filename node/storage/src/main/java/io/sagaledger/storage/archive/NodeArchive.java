@@ -98,7 +98,7 @@ public final class NodeArchive {
         return clusterId + "/nodes/";
     }
 
-    /** Records whether the store at {@code url} answered its latest read. */
+    /** Records whether the store at {@code url} answered its latest read or probe. */
     void recordRead(String url, boolean answered) {
         if (answered) {
             failingUrls.remove(url);

@@ -176,8 +176,29 @@ record ShardObjects(
 
     /** Throws unless this node can read the end of the segment of {@code page}, its ancestors, and a sample of its root's index. Returns the segment. */
     ArchivedRange checkSegment(ArchiveCatalog catalog, long page) {
+        openIndex(selectRange(catalog.roots(), page)).findOffsets(page);
+        return checkSegmentEnd(catalog, page);
+    }
+
+    /** Like {@link #checkSegment}, but as in a lookup, the child's index replaces a lost one of a parent, which no upload restores any more. */
+    ArchivedRange checkReleasedSegment(ArchiveCatalog catalog, long page) {
+        checkIndex(selectRange(catalog.roots(), page), page);
+        return checkSegmentEnd(catalog, page);
+    }
+
+    private void checkIndex(ArchivedRange range, long page) {
+        try {
+            openIndex(range).findOffsets(page);
+        } catch (ArchiveException error) {
+            if (!error.isObjectLost() || range.tier() == 0) {
+                throw error;
+            }
+            checkIndex(selectRange(getChildren(range), page), page);
+        }
+    }
+
+    private ArchivedRange checkSegmentEnd(ArchiveCatalog catalog, long page) {
         ArchivedRange range = selectRange(catalog.roots(), page);
-        openIndex(range).findOffsets(page);
         while (range.tier() > 0) {
             range = selectRange(readChildren(range), page);
         }
