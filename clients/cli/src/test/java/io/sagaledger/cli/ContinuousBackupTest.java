@@ -305,11 +305,13 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void namesDamagedHistoryWithUnexpiredKeys(@TempDir Path directory) throws Exception {
-        // One object alone can be an upload that was never logged, or have pages that a base includes.
+    void namesDamagedHistoryWithUnexpiredKeys(@TempDir Path directory, @TempDir Path backupDirectory) throws Exception {
+        // The last segment that a base omits. An upload that was never logged can have the same pages.
+        String prefix = "/history/2/%015d-".formatted(readReleasedPage(2, backupDirectory));
         Map<Path, byte[]> contentsByObject = new TreeMap<>();
-        for (Path object : objectsOfSource) {
-            if (object.toString().endsWith(".pages")) {
+        for (Path object : Stream.concat(objectsOfSource.stream(), FileTrees.listTree(formerDirectory).stream())
+                .toList()) {
+            if (object.toString().contains(prefix) && object.toString().endsWith(".pages")) {
                 contentsByObject.put(object, Files.readAllBytes(object));
             }
         }
@@ -331,6 +333,16 @@ class ContinuousBackupTest {
             }
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    private long readReleasedPage(int shard, Path backupDirectory) throws IOException {
+        try (ObjectStore store = EncryptedObjectStore.open(archive.getUrl(), archive.getKeyFile())) {
+            return ArchivedCut.findCut(store, null, null)
+                    .writeBackup(backupDirectory, _ -> {})
+                    .get(shard)
+                    .bounds()
+                    .releasedPage();
+        }
     }
 
     @ParameterizedTest

@@ -40,6 +40,10 @@ final class TestArchive {
         return objectDirectory;
     }
 
+    Path getKeyFile() {
+        return keyFile;
+    }
+
     String readKeys() throws IOException {
         return Files.readString(keyFile);
     }

@@ -62,9 +62,16 @@ class TieredHistoryClusterTest {
             archive.waitForCut();
         }
 
+        String backupOption = "--backup=" + backupDirectory;
+        try (LocalCluster restored = LocalCluster.createFromBackup(
+                directory.resolve("same-url"), OPTIONS, List.of(backupOption, archive.getKeyOption()))) {
+            restored.startNodes();
+            connectOperator(restored);
+            checkHistory();
+        }
+
         // The archive is retired, so its objects are only at a URL that no backup has.
         Files.delete(Path.of(URI.create(archive.getUrl())));
-        String backupOption = "--backup=" + backupDirectory;
         String archiveOption = "--archive=file://" + archive.getObjectDirectory();
         assertThat(Main.executeCommand(
                         "restore", backupOption, archiveOption, "--directory=" + directory.resolve("no-key")))
