@@ -38,7 +38,6 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## Clocks
 
-- While two sites are away, a running node follows the drift of its own clock.
 - After a reboot with three sites, two fast clocks can move log time if it is already ahead.
 
 ## Barely tested

@@ -20,3 +20,10 @@ If three clocks that were ahead are slewed back, a lead now follows their lower 
 ## Test
 
 `ClusterClockTest.ignoresAnOwnerWhoseSlowClockIsBeingSlewed`.
+
+## What remains
+
+Another such tester showed that, with two sites absent, a node follows its own clock if that runs ahead: the estimate advances with the monotonic clock, and only three clocks can move it. A slew of 8.3% expired a hold 1.1 s early.
+The node sees the same samples if the two other clocks run slow, so no rule keeps log time exact in both cases. Following the two that fall behind would make deadlines late instead of early, and has not been tried.
+
+`ClusterClockTest.ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent` is expected to fail.

@@ -109,6 +109,11 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F125: A viewer's reads get an admin's read refused](F125-viewer-delays-admin-reads.md)
 - [F126: One bank's timeouts keep the others from a healthy replica](F126-timeouts-renew-shared-backoff.md)
 - [F129: One clock that is being slewed puts log time ahead](F129-slewed-clock-moves-log-time.md)
+- [F130: An undelivered change overrode the retention of a restore](F130-undelivered-retention-overrides-restore.md)
+- [F131: The pins of root could block the deletion of expired history](F131-pins-of-root-block-deletion.md)
+- [F132: A lost index of a parent kept all history on a late node](F132-lost-parent-index-keeps-history-on-late-node.md)
+- [F133: A damaged copy of a catalog was not replaced](F133-damaged-catalog-copy-blocks-key-rotation.md)
+- [F134: A stop during the write of the feature level on a full volume was fatal](F134-stop-on-full-volume-is-fatal.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -62,6 +62,23 @@ class ClusterClockTest {
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
     }
 
+    @Test
+    @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
+    void ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent() {
+        var cluster = new TestCluster(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.getFirst().clockRateErrorPpm = 30_000;
+        members.forEach(TestNode::startProcess);
+        cluster.runFor(10_000);
+        members.subList(3, NodeIds.SITE_COUNT).forEach(TestNode::crashProcess);
+        cluster.runFor(120_000);
+
+        long leadMillis = commitAndMeasureLead(cluster);
+
+        assertThat(cluster.getNode(cluster.findOwner(0))).isSameAs(members.getFirst());
+        assertAll(() -> assertThat(leadMillis).isBetween(-500L, 500L));
+    }
+
     /** Restarts the owner on its former monotonic clock, as one of three sites. */
     private static void restartOwnerWithoutAReboot(TestCluster cluster, long driftMillis) {
         List<TestNode> members = cluster.getMemberNodes(0);
