@@ -15,3 +15,14 @@ bin/sagaledger bench --workload peak --accounts 1000000 --rate 60000 --duration-
 
 No run had a failed request or a violation. The two slow runs of 0.3.0 had 9 to 10 cores of CPU steal, and the other four had 4 to 5, so the latencies show no gain.
 The additional writes are unexplained; the retained bytes were 83 to 84 in both.
+
+The same comparison with the fixes up to F129:
+
+| Median (range) | 0.3.0 | With the fixes |
+|---|---|---|
+| p50, ms | 287 (286 to 317) | 286 (282 to 286) |
+| p99, ms | 403 (397 to 430) | 396 (392 to 398) |
+| CPU seconds of the whole command | 2,211 (2,036 to 2,327) | 2,233 (2,181 to 2,279) |
+| Bytes written per transfer and replica | 672 (439 to 1,068) | 739 (451 to 808) |
+
+Again no run had a failed request or a violation. The bytes written vary by a factor of 2.4 on 0.3.0 alone, so neither comparison shows whether they have changed.
