@@ -21,7 +21,7 @@ import org.pcollections.TreePSet;
  *
  * @param details the encoded {@link SagaDetails} of the first leg
  * @param legStatuses by index, the latest report of each leg that has one
- * @param unopenedShards the shards that have not reported their branch yet
+ * @param unopenedShards the shards that have not reported their branch yet, or since the reset of their channels
  */
 public record OpenGroup(
         TransferId id,
@@ -84,6 +84,19 @@ public record OpenGroup(
                 legs,
                 legStatuses,
                 unopenedShards.minus(shard),
+                outcome);
+    }
+
+    public OpenGroup withUnopenedShard(int shard) {
+        return new OpenGroup(
+                id,
+                participantId,
+                startMillis,
+                deadlineMillis,
+                details,
+                legs,
+                legStatuses,
+                unopenedShards.plus(shard),
                 outcome);
     }
 

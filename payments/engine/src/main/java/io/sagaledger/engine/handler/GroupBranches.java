@@ -11,6 +11,8 @@ import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
@@ -82,6 +84,9 @@ final class GroupBranches {
         if (retriesLostGroup) {
             unconfirmedLegs.removeRetriedLegs(group);
         }
+        if (state.context.getRules().defersAborts()) {
+            sides.replaceAll(GroupBranches::markAdoptedLeg);
+        }
         Branch branch = Branch.create(group, request.participantId(), false, sides);
         // A branch that was refused as a whole takes no memory, because the refusal may be for lack of it.
         if (refusal == null || sides.stream().anyMatch(Branch.Side::isDebitPending)) {
@@ -92,6 +97,14 @@ final class GroupBranches {
         }
         reportBranch(branch);
         return firstLeg;
+    }
+
+    /** A leg that is completed when its branch opens was credited in lost entries. */
+    private static Branch.Side markAdoptedLeg(Branch.Side side) {
+        LegStatus status = side.status();
+        return status != null && status.state() == TransferState.COMPLETED
+                ? new Branch.Side(side.leg(), status.toAdopted(), side.creditPending())
+                : side;
     }
 
     /** The coordinator has started {@code retry} with an unused key, so it has lost every other group with that key. */
@@ -198,11 +211,29 @@ final class GroupBranches {
         }
     }
 
+    /** Precedes the report of {@code branch}, whose votes could commit its group. */
+    private void repeatAbortRequests(Branch branch) {
+        for (Branch.Side side : branch.sides().values()) {
+            Account payer =
+                    side.isDebitPending() ? state.ledger.getAccount(side.leg().payer()) : null;
+            if (payer != null && payer.isLockedByOperator()) {
+                state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
+                        branch.getGroupId(),
+                        side.leg().index(),
+                        payer.getStatus() == AccountStatus.CLOSED ? Reason.PAYER_CLOSED : Reason.PAYER_FROZEN));
+            }
+        }
+        new SuspensionBarrier(state).onBranchOpened(branch);
+    }
+
     /** Continues and reports again the branches that {@code peerShard} coordinates, after its channels were reset. */
     void resumeBranches(int peerShard) {
         state.groups.listBranches().stream()
                 .filter(branch -> branch.getGroupId().shard() == peerShard)
                 .forEach(branch -> {
+                    if (!branch.committed() && state.context.getRules().defersAborts()) {
+                        repeatAbortRequests(branch);
+                    }
                     reportBranch(branch);
                     if (branch.committed()) {
                         applyDecision(new GroupMessage.Decision(branch.getGroupId(), null));

@@ -57,7 +57,7 @@ final class GroupCoordinator {
                 TreePMap.empty(),
                 OpenGroup.listShards(request.legs(), context.getSharding()),
                 null);
-        group = SurvivingLegs.adoptLegs(group, state.losses);
+        group = SurvivingLegs.adoptLegs(group, state.losses, context.getRules());
         state.groups.putGroup(group);
         return group;
     }
@@ -110,11 +110,11 @@ final class GroupCoordinator {
         }
     }
 
-    /** Decides the groups whose lost commit a peer has reported, or whose abort has waited for that peer. */
+    /** Decides the groups whose lost commit a peer has reported, or whose outcome has waited for that peer. */
     void resumeGroups() {
         for (OpenGroup group : state.groups.listGroups()) {
             if (group.outcome() == null) {
-                endGroupIfComplete(decideGroup(group, null));
+                endGroupIfComplete(decideGroup(group, findOutcome(group, group, List.of())));
             }
         }
     }
@@ -212,7 +212,11 @@ final class GroupCoordinator {
     void repeatMessages(int peerShard) {
         for (OpenGroup stored : state.groups.listGroups()) {
             if (OpenGroup.listShards(stored.legs(), context.getSharding()).contains(peerShard)) {
-                OpenGroup group = SurvivingLegs.adoptLegs(stored, state.losses);
+                OpenGroup group = SurvivingLegs.adoptLegs(stored, state.losses, context.getRules());
+                if (group.outcome() == null && context.getRules().defersAborts()) {
+                    // A lost entry can have aborted the legs whose votes the group has.
+                    group = group.withUnopenedShard(peerShard);
+                }
                 state.groups.putGroup(group);
                 openBranch(group, peerShard);
                 if (group.outcome() != null) {

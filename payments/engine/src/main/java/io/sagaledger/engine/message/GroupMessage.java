@@ -60,9 +60,21 @@ public sealed interface GroupMessage extends Message.ForGroup {
             @Nullable Reason reason,
             long fee,
             int payeeParticipantId) {
+        /** The {@code payeeParticipantId} of an adopted leg. Only a leg that has not ended needs the real one. */
+        private static final int ADOPTED = -2;
+
         /** Returns the status of a leg that a reconciliation has found past its commit. Only its own branch needs its fee. */
         public static LegStatus ofSurvivor(int index, TransferId id, TransferState state) {
             return new LegStatus(index, id, state, null, 0, Response.Transfer.UNKNOWN_PARTICIPANT);
+        }
+
+        /** Marks a completed leg as paid in lost entries, which can be those of an earlier attempt of its group. */
+        public LegStatus toAdopted() {
+            return new LegStatus(index, id, state, reason, fee, ADOPTED);
+        }
+
+        public boolean isAdopted() {
+            return payeeParticipantId == ADOPTED;
         }
 
         public void writeTo(ByteWriter writer) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** After a forced recovery, defers the abort of a saga or group until the peers that can know its lost credit or commit have reported. */
+/** After a forced recovery, defers the abort of a saga and the outcome of a group until the peers that can know their lost steps have reported. */
 public record DeferredAborts(MachineState state) {
     public boolean isAwaitingPeers(Saga saga) {
         return !state.awaitedPeers.isEmpty() && getUnreconciled().dependsOn(saga, state.awaitedPeers::containsPeer);
@@ -54,8 +54,10 @@ public record DeferredAborts(MachineState state) {
         }
         OpenGroup.Outcome deferred = state.awaitedPeers.findGroupAbort(group.id());
         OpenGroup.Outcome outcome = deferred == null ? proposed : deferred;
+        if (outcome != null && outcome.reason() == null) {
+            return awaitsPayerShard(group) ? null : outcome;
+        }
         if (outcome == null
-                || outcome.reason() == null
                 || OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
                         .noneMatch(state.awaitedPeers::containsPeer)) {
             return outcome;
@@ -64,12 +66,23 @@ public record DeferredAborts(MachineState state) {
         return null;
     }
 
+    /** A lost entry can have aborted the legs that an awaited shard pays, so their votes do not count. */
+    private boolean awaitsPayerShard(OpenGroup group) {
+        return group.legs().stream()
+                .anyMatch(leg -> state.awaitedPeers.containsPeer(
+                        state.context.getSharding().getShard(leg.payer())));
+    }
+
     /** Returns whether a leg has passed the commit of {@code group}, and every other leg can still follow. */
     private boolean hasLostCommit(OpenGroup group) {
         Branch branch = state.groups.findBranch(group.id());
+        // Without an earlier gap there is no earlier attempt, so an adopted leg was paid by this group.
+        boolean mayBeRetry =
+                state.losses.getTotals().gaps().stream().anyMatch(gap -> gap.endMillis() <= group.startMillis());
         List<TransferState> legStates = Stream.concat(
                         group.legStatuses().values().stream(),
                         branch == null ? Stream.empty() : branch.listStatuses().stream())
+                .filter(status -> !mayBeRetry || !status.isAdopted())
                 .map(LegStatus::state)
                 .toList();
         return !legStates.contains(TransferState.COMPENSATED)

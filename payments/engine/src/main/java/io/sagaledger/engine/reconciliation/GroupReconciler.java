@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
 
 /** Tells a coordinator or a branch of the commits that it has lost and that its peer remembers, before their messages are repeated. */
 public record GroupReconciler(MachineState state, IntConsumer messageRepeater, Runnable groupResumer) {
+    /** Reported for a leg that an open retry has adopted. It is paid, but is no proof of a commit, and its branch reports it again. */
+    private static final TransferState ADOPTED_LEG_STATE = TransferState.HELD;
+
     /** Returns the start of the oldest open group, any of whose legs can have ended without a report. */
     long selectStartMillis() {
         return state.groups.listGroups().stream()
@@ -33,6 +36,11 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
     /** Captures the commits in memory. The result adds those of a window of the history, on any thread. */
     Function<GroupWindow, GroupCommits> describeCommits(int peerShard) {
         List<GroupWindow.CommittedLeg> legs = new ArrayList<>();
+        Set<TransferId> adoptedIds = state.groups.listBranches().stream()
+                .flatMap(branch -> branch.listStatuses().stream())
+                .filter(GroupMessage.LegStatus::isAdopted)
+                .map(GroupMessage.LegStatus::id)
+                .collect(Collectors.toSet());
         for (Branch branch : state.groups.listBranches()) {
             branch.listStatuses().stream()
                     .filter(status -> branch.getGroupId().shard() == peerShard
@@ -46,6 +54,9 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
                 .toList());
         return window -> {
             legs.addAll(window.getCompletedLegs());
+            legs.replaceAll(leg -> adoptedIds.contains(leg.id())
+                    ? new GroupWindow.CommittedLeg(leg.group(), leg.id(), ADOPTED_LEG_STATE)
+                    : leg);
             groupIds.addAll(window.getCommittedGroupIds());
             return new GroupCommits(legs, groupIds);
         };
@@ -76,7 +87,8 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
             OpenGroup group = state.groups.findGroup(leg.group().groupId());
             if (group == null) {
                 SurvivingLegs.recordLeg(leg, state.losses, state.context.getTimeMillis());
-            } else {
+            } else if (leg.state() != ADOPTED_LEG_STATE
+                    || !state.context.getRules().defersAborts()) {
                 // The group continues when the peer answers the repeated opening of its branch.
                 state.groups.putGroup(group.withStatuses(
                         List.of(GroupMessage.LegStatus.ofSurvivor(leg.group().legIndex(), leg.id(), leg.state()))));

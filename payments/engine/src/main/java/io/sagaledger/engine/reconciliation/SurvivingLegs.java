@@ -1,5 +1,6 @@
 package io.sagaledger.engine.reconciliation;
 
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.history.GroupWindow;
 import io.sagaledger.engine.history.SagaDetails;
@@ -31,7 +32,7 @@ public final class SurvivingLegs {
     }
 
     /** Returns {@code group} with the surviving legs of an earlier attempt in place of those that it has not started. */
-    public static OpenGroup adoptLegs(OpenGroup group, LossTable losses) {
+    public static OpenGroup adoptLegs(OpenGroup group, LossTable losses, LevelRules rules) {
         if (losses.isEmpty()) {
             return group;
         }
@@ -46,8 +47,9 @@ public final class SurvivingLegs {
                     .min(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
                     .ifPresent(loss -> {
                         losses.putLoss(loss.withState(Loss.State.RETRIED, 0));
-                        adopted.add(LegStatus.ofSurvivor(
-                                leg.index(), loss.transfer().id(), TransferState.COMPLETED));
+                        LegStatus status = LegStatus.ofSurvivor(
+                                leg.index(), loss.transfer().id(), TransferState.COMPLETED);
+                        adopted.add(rules.defersAborts() ? status.toAdopted() : status);
                     });
         }
         return group.withStatuses(adopted);
