@@ -31,3 +31,10 @@ of them depends on an awaited peer. Until the upgrade is finalized, the bug rema
 
 `ForcedRecoveryScenarioTest.releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard`. In `DeferredAbortScenarioTest`: `freezesAccountWhoseTransferAwaitsAnUnreachableShard`,
 `expiresGroupWithoutAnAccountOnAnUnreachableShard` and `completesHoldWhoseAcceptanceWasLostAtLevel3`.
+
+## Regression
+
+A model acting as an independent tester found that `sagaledger_hold_overdue_seconds` stayed 0 for a hold that waited for a peer, so `SagaledgerHoldOverdue` could not fire. The metric was the first timer, and that hold has none.
+`SagaTable` now also keeps the deadlines of the stopped timers, and rebuilds them from a checkpoint.
+
+Test: `ForcedRecoveryScenarioTest.reportsTheDeadlineOfAHoldThatWaitsForAnUnreachableShard`.

@@ -536,6 +536,18 @@ class ForcedRecoveryScenarioTest {
         assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
     }
 
+    @Test
+    void reportsTheDeadlineOfAHoldThatWaitsForAnUnreachableShard() {
+        Response.Transfer hold = scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 5_000));
+        recoverWithoutIntactShards(isolateSurvivors());
+
+        scenario.runFor(30 * SECOND);
+
+        assertThat(SagaStatistics.of(scenario.getStatus("s3n1", hold.id().shard()))
+                        .nextDeadlineMillis())
+                .isEqualTo(hold.deadlineMillis());
+    }
+
     private void createHoldToIntactShard() {
         scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 5_000));
         assertThat(scenario.getBalance("s3n1", rolledBack)).isLessThan(Scenario.OPENING_BALANCE);

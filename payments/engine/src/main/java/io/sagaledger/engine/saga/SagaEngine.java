@@ -111,7 +111,7 @@ public final class SagaEngine {
                 return;
             }
             if (isDeferred.test(saga)) {
-                sagas.setTimer(saga, Long.MAX_VALUE);
+                sagas.setTimer(saga, SagaTable.STOPPED_TIMER_MILLIS);
             } else {
                 compensateSaga(saga, Reason.EXPIRED);
             }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-flight sagas of one shard in primitive tables, indexed by key hash, deadline and activation order. */
 public final class SagaTable {
+    static final long STOPPED_TIMER_MILLIS = Long.MAX_VALUE;
+
     /** A table shrinks once less than one part in this many is in use, which a steady load never causes. */
     private static final int SHRINK_DIVISOR = 4;
 
@@ -50,6 +52,10 @@ public final class SagaTable {
     private final SagaUsage usage = new SagaUsage();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
     private final DeadlineQueue deadlines = new DeadlineQueue();
+
+    /** The deadlines of the sagas whose timers are stopped, for the statistics. It is not replicated state. */
+    private final DeadlineQueue deferredDeadlines = new DeadlineQueue();
+
     private final ActiveSagaList activeSagas = new ActiveSagaList(rows);
     private final PartyIndex holds = new PartyIndex(rows);
 
@@ -208,8 +214,26 @@ public final class SagaTable {
 
     /** Moves the timer of {@code saga}, which is before its pivot, without a change of its deadline. */
     public void setTimer(Saga saga, long timeMillis) {
-        deadlines.remove(saga.slot);
+        removeTimer(saga.slot);
         deadlines.add(saga.slot, timeMillis);
+        indexStoppedTimer(saga);
+    }
+
+    private void indexStoppedTimer(Saga saga) {
+        if (isTimerStopped(saga.slot)) {
+            deferredDeadlines.add(saga.slot, saga.getDeadlineMillis());
+        }
+    }
+
+    private void removeTimer(int slot) {
+        if (isTimerStopped(slot)) {
+            deferredDeadlines.remove(slot);
+        }
+        deadlines.remove(slot);
+    }
+
+    private boolean isTimerStopped(int slot) {
+        return deadlines.getSlotDeadline(slot) == STOPPED_TIMER_MILLIS;
     }
 
     /** Visits, in activation order, the sagas that are not held and satisfy {@code filter}. {@code action} may end its saga. */
@@ -323,7 +347,7 @@ public final class SagaTable {
                 getCount(TransferState.COMPENSATED),
                 context.getFencedDecisionCount(),
                 getOldestActivationMillis(),
-                getNextDeadlineMillis());
+                Math.min(getNextDeadlineMillis(), deferredDeadlines.getFirstDeadline()));
     }
 
     /** Starts a scan that adds the present holds to {@code audit}. */
@@ -355,7 +379,12 @@ public final class SagaTable {
         details.restore(chunks);
         deadlines.restore(chunks);
         activeSagas.restore(chunks);
-        forEachSaga(this::indexSaga);
+        forEachSaga(saga -> {
+            indexSaga(saga);
+            if (saga.isBeforePivot()) {
+                indexStoppedTimer(saga);
+            }
+        });
     }
 
     /** Loads a snapshot of level 1 or 2, whose rows {@code format} converts. Every saga keeps its slot. */
@@ -474,7 +503,7 @@ public final class SagaTable {
         if (canExpire && !couldExpire) {
             deadlines.add(saga.slot, saga.getDeadlineMillis());
         } else if (!canExpire && couldExpire) {
-            deadlines.remove(saga.slot);
+            removeTimer(saga.slot);
         }
         // A compaction of the list since the saga was loaded has changed only its row.
         int position = (int) TransferRow.ACTIVE_POSITION.get(row);

@@ -24,6 +24,11 @@ public final class DeadlineQueue {
         return heap.get(0).getInt(SLOT);
     }
 
+    /** Returns the deadline of {@code slot}, which is in the queue. */
+    public long getSlotDeadline(int slot) {
+        return getDeadline(heapIndexesBySlot.get(slot).getInt(HEAP_INDEX));
+    }
+
     public int[] listSlots() {
         return IntStream.range(0, heap.size())
                 .map(index -> heap.get(index).getInt(SLOT))
