@@ -40,3 +40,10 @@ One case is open. A leg is declined as usual if its branch opens after the coord
 
 `LossTest.leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay` and `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`.
 For groups, the tests of `GroupRecoveryTest` that start with `debitsACreditedLeg`, and `paysNoMissingLegWhoseCreditWasLostToo`.
+
+## Second attempt for groups
+
+A model acting as an independent tester showed that the fix covered only open losses. After `audit resolve`, a retry in which another leg was declined reported the paid leg as `compensated`, because the
+refusal came before the lookup of a booked loss. From level 4, a booked leg completes whatever the other legs do. [F136](F136-retry-during-booking-compensates-paid-leg.md) is the same for a booking in progress.
+
+Test: `GroupRecoveryTest.completesABookedLegWhenAnotherLegOfTheRetryIsDeclined`.

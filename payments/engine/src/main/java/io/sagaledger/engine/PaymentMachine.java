@@ -21,6 +21,7 @@ import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
 import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.GroupReconciler;
+import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepDefinition;
@@ -192,6 +193,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);
             case Message.AllowanceReturn returned ->
                 state.getIssuancePool(returned.currency()).applyReturn(returned);
+            case Message.MissingLeg report -> new MissingLegs(state).applyReport(report);
             case Message.RecountRequest(String currency) ->
                 state.getIssuancePool(currency).startRecount();
             case Message.Recount recount ->

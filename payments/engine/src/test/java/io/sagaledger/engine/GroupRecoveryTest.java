@@ -18,6 +18,8 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.group.GroupCall;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -145,6 +147,100 @@ class GroupRecoveryTest {
                         .losses()
                         .count())
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysNoOtherLegAgainWhenAMissingLegIsRetriedAfterItsKeyHours(boolean coordinatorLosesTheGroup) {
+        loseDebitOfSecondLeg(coordinatorLosesTheGroup);
+        if (coordinatorLosesTheGroup) {
+            cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
+            assertThat(postGroup(REMOTE_LEGS).missingLegIndexes()).containsExactly(1);
+            cluster.submitRequest(new Deposit(PAYERS[1], "deposit", 995));
+        }
+        cluster.advanceTime(Duration.ofDays(365).toMillis());
+        cluster.changeOwners();
+
+        for (int retryCount = 0; retryCount < 2; retryCount++) {
+            assertThat(postGroup(REMOTE_LEGS).missingLegIndexes()).isEmpty();
+            cluster.deliverAllMessages();
+            assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
+            assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+        }
+        assertReusedKeyPaysAgain(REMOTE_LEGS);
+    }
+
+    @Test
+    void startsAnotherGroupWithTheExpiredKeyOfAMissingLeg() {
+        loseDebitOfSecondLeg(false);
+        cluster.advanceTime(Duration.ofDays(30).toMillis());
+        cluster.changeOwners();
+
+        fixture.runGroup("key", LOCAL_LEGS);
+
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(40L, 10L, 10L);
+    }
+
+    @Test
+    void completesABookedLegWhenAnotherLegOfTheRetryIsDeclined() {
+        TransferId legId = loseDebitOfSecondLeg(true).legIds().getLast();
+        resolveLoss(legId);
+        cluster.submitRequest(new Withdraw(PAYERS[0], "withdrawal", 995));
+
+        View.TransferGroup group = postGroup(REMOTE_LEGS);
+
+        assertThat(group.legs())
+                .extracting(Response.Transfer::state)
+                .containsExactly(TransferState.COMPENSATED, TransferState.COMPLETED);
+        assertThat(group.status().reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(5L, 1_000L, 990L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void completesALegThatWasRetriedDuringItsBooking(int legIndex) {
+        long[] terms = legIndex == 0 ? CROSSING_LEGS : REMOTE_LEGS;
+        TransferId legId;
+        if (legIndex == 0) {
+            Runnable rollback = cluster.prepareRollback(0);
+            legId = fixture.runGroup("key", terms).legIds().getFirst();
+            recoverCluster(rollback);
+        } else {
+            legId = loseDebitOfSecondLeg(true).legIds().getLast();
+        }
+        cluster.submitRequest(new BeginLossBooking(
+                legId, PAYERS[2], cluster.getAccount(PAYERS[2]).currency()));
+        cluster.submitRequest(fixture.bank, fixture.createRequest("key", terms));
+        cluster.deliverAllMessages();
+        resolveLoss(legId);
+
+        assertThat(postGroup(terms).legs())
+                .extracting(Response.Transfer::state)
+                .containsExactly(TransferState.COMPLETED, TransferState.COMPLETED);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(1_000L - 20L * legIndex, 980L + 20L * legIndex, 990L);
+        assertThat(fixture.listBalances(PAYEES)).containsExactlyInAnyOrder(20L, 10L, 0L);
+    }
+
+    /** Runs {@link #REMOTE_LEGS}, and returns its status before the recovery. */
+    private Response.GroupStatus loseDebitOfSecondLeg(boolean coordinatorLosesTheGroup) {
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        Response.GroupStatus group = fixture.runGroup("key", REMOTE_LEGS);
+        if (coordinatorLosesTheGroup) {
+            coordinatorRollback.run();
+        }
+        recoverCluster(payerRollback);
+        cluster.reconcileShards(1, 2);
+        return group;
+    }
+
+    private void resolveLoss(TransferId id) {
+        new TestRouteCall(
+                        cluster,
+                        Principal.OPERATOR,
+                        BeginLossBooking.SPEC,
+                        Map.of(Field.ID, id.toApiString(), Field.ACCOUNT, PAYERS[2]))
+                .awaitResult();
     }
 
     @Test

@@ -169,6 +169,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a shard stores the sequences that it skips, so that a coordinator keeps the keys of the groups with a lost leg. */
+    public boolean recordsLostSequences() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether the number of accounts at each generation tells the older accounts from the newer. Otherwise up to 65,536 newer ones are listed. */
     public boolean countsAccountsAtGenerations() {
         return isAtLeast(LEVEL_4);

@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
@@ -12,6 +13,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
@@ -29,8 +31,18 @@ public final class KeyLookup implements KeyScope {
     private final MachineState state;
     private final HistoryAppender history;
 
-    /** One stored form of a key. Safe on any thread. */
-    private record Probe(int shard, long account, PackedKey key, long keyHash, long cutoffMillis)
+    /**
+     * One stored form of a key. Safe on any thread.
+     *
+     * @param retainedGroup if not null, the request whose original group is found after {@code cutoffMillis} too; see {@link MissingLegs}
+     */
+    private record Probe(
+            int shard,
+            long account,
+            PackedKey key,
+            long keyHash,
+            long cutoffMillis,
+            @Nullable CreateTransferGroup retainedGroup)
             implements Predicate<TransferRecord> {
         @Override
         public boolean test(TransferRecord transfer) {
@@ -39,7 +51,17 @@ public final class KeyLookup implements KeyScope {
 
         @Nullable
         TransferRecord findInHistory(HistoryReader reader) {
-            return TransferRecords.findFirstMatch(reader.findByKeyHash(keyHash, cutoffMillis), shard, this);
+            TransferRecord unexpired =
+                    TransferRecords.findFirstMatch(reader.findByKeyHash(keyHash, cutoffMillis), shard, this);
+            CreateTransferGroup group = retainedGroup;
+            return unexpired != null || group == null
+                    ? unexpired
+                    : TransferRecords.findNewest(
+                            reader,
+                            shard,
+                            keyHash,
+                            Long.MIN_VALUE,
+                            transfer -> transfer.hasKey(account, key) && group.isRetryOf(transfer.toResponse()));
         }
     }
 
@@ -109,7 +131,7 @@ public final class KeyLookup implements KeyScope {
             if (findInFlight(probe) != null) {
                 return KeyUsage.Known.USED;
             }
-            mayBeInHistory |= mightContain.test(probe.keyHash());
+            mayBeInHistory |= probe.retainedGroup() != null || mightContain.test(probe.keyHash());
         }
         return mayBeInHistory
                 ? new KeyUsage.Unknown(reader -> probes.stream().anyMatch(probe -> probe.findInHistory(reader) != null))
@@ -172,12 +194,18 @@ public final class KeyLookup implements KeyScope {
         int shard = state.context.getShard();
         long account = request.account();
         long cutoffMillis = state.getKeyCutoffMillis();
+        CreateTransferGroup retainedGroup =
+                request instanceof CreateTransferGroup group && new MissingLegs(state).retainsKey(keyHash)
+                        ? group
+                        : null;
         if (!state.level1Keys.mayExist(cutoffMillis)) {
-            return List.of(new Probe(shard, account, request.packedKey().normalize(), keyHash, cutoffMillis));
+            return List.of(
+                    new Probe(shard, account, request.packedKey().normalize(), keyHash, cutoffMillis, retainedGroup));
         }
         return Stream.of(request.key(), IdempotencyKeys.getOtherSpelling(request.key()))
                 .map(PackedKey::of)
-                .map(key -> new Probe(shard, account, key, state.context.hashKey(account, key), cutoffMillis))
+                .map(key -> new Probe(
+                        shard, account, key, state.context.hashKey(account, key), cutoffMillis, retainedGroup))
                 .toList();
     }
 }

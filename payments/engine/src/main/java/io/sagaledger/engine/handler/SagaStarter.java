@@ -2,7 +2,9 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.reconciliation.LostDebits;
+import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -159,15 +161,27 @@ final class SagaStarter {
 
     /**
      * Runs the new {@code leg}, or only records it as compensated with {@code refusal}. A leg whose credit has survived is past its commit, so it
-     * completes regardless of its group. If its payer cannot pay, this has no effect and returns the id of that credit. Otherwise it returns null.
+     * completes regardless of its group. If its payer cannot pay or the operator is booking its loss, this has no effect and returns the id of that
+     * credit. Otherwise it returns null.
      */
     @Nullable
     TransferId runLeg(Saga leg, @Nullable Reason refusal) {
-        Loss loss = state.losses.isEmpty() || !hasOriginalPayer(leg) ? null : LostDebits.findOpenLoss(leg, state);
+        boolean mayRepeatDebit =
+                !state.losses.isEmpty() && state.context.getRules().completesMissingDebits() && hasOriginalPayer(leg);
+        Loss loss = mayRepeatDebit ? LostDebits.findOpenLoss(leg, state) : null;
         if (loss != null) {
             return LostDebits.completeOpenRetry(leg, state, engine) instanceof ApplyResult.Ready(Response.Problem _)
-                    ? loss.transfer().id()
+                    ? reportMissingLeg(leg, loss)
                     : null;
+        }
+        Loss booking = mayRepeatDebit ? LostDebits.findBooking(leg, state) : null;
+        if (booking != null) {
+            return reportMissingLeg(leg, booking);
+        }
+        if (mayRepeatDebit
+                && LostDebits.answerBookedRetry(leg, state, history)
+                        instanceof ApplyResult.Ready(Response.Transfer _)) {
+            return null;
         }
         Reason reason = refusal != null ? refusal : findLegRefusal(leg);
         if (reason != null) {
@@ -176,6 +190,15 @@ final class SagaStarter {
             engine.runSaga(leg);
         }
         return null;
+    }
+
+    /** Returns the id under which the group of {@code leg} lists it. */
+    private TransferId reportMissingLeg(Saga leg, Loss loss) {
+        TransferId groupId =
+                Objects.requireNonNull(leg.getDetails().attributes().group()).groupId();
+        new MissingLegs(state)
+                .sendReport(new Message.MissingLeg(groupId, loss.transfer().id(), false));
+        return loss.transfer().id();
     }
 
     /** Returns why the first leg of {@code request} cannot repeat its missing debit, or null. A group cannot omit that leg, whose record has the key. */
@@ -203,6 +226,11 @@ final class SagaStarter {
                 TransferAttributes.of(request.metadata(), false).withGroup(request.group()));
         Saga leg = createLeg(request.id(), request.leg(), details, state.context.getTimeMillis());
         ApplyResult result = hasOriginalPayer(leg) ? answerLossRetry(leg) : null;
+        if (state.losses.listByKeyHash(request.id().keyHash()).stream()
+                .noneMatch(loss -> loss.isListed() && loss.transfer().debitMissing())) {
+            new MissingLegs(state)
+                    .sendReport(new Message.MissingLeg(request.group().groupId(), request.id(), true));
+        }
         return result != null ? result : new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND);
     }
 

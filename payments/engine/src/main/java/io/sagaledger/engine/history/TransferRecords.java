@@ -64,12 +64,17 @@ public final class TransferRecords {
 
     /** Reads no archived record before {@code minTimeMillis}. */
     public static @Nullable TransferRecord findById(HistoryReader history, TransferId id, long minTimeMillis) {
-        return history.findNewest(
+        return findNewest(
+                history,
+                id.shard(),
                 id.keyHash(),
                 minTimeMillis,
-                record -> findFirstMatch(
-                        List.of(record),
-                        id.shard(),
-                        transfer -> transfer.getId().equals(id)));
+                transfer -> transfer.getId().equals(id));
+    }
+
+    /** Returns the newest transfer with {@code keyHash} that satisfies {@code filter}, even if its key has expired. */
+    public static @Nullable TransferRecord findNewest(
+            HistoryReader history, int shard, long keyHash, long minTimeMillis, Predicate<TransferRecord> filter) {
+        return history.findNewest(keyHash, minTimeMillis, record -> findFirstMatch(List.of(record), shard, filter));
     }
 }

@@ -60,6 +60,13 @@ public sealed interface Message extends MachineMessage {
     /** Answers an {@link AllowanceRecall}; the shard keeps {@code reservedAmount} for granted claims. */
     record AllowanceReturn(String currency, long amount, long reservedAmount) implements Message {}
 
+    /**
+     * Tells the coordinator, from level 4, that its group lists {@code legId}, whose record was lost.
+     *
+     * @param resolved whether a retry has left the leg without a missing debit
+     */
+    record MissingLeg(TransferId groupId, TransferId legId, boolean resolved) implements Message {}
+
     /** Asks the control shard, which may have lost its whole pool, for a {@link Recount}. */
     record RecountRequest(String currency) implements Message {}
 

@@ -42,6 +42,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int RECOUNT_REQUEST = 32;
     private static final int RECOUNT = 33;
     private static final int RECOUNT_REPLY = 34;
+    private static final int MISSING_LEG = 35;
 
     private MessageCodec() {}
 
@@ -111,6 +112,12 @@ public final class MessageCodec implements RecordFormat<Message> {
                 writer.writeByte(ALLOWANCE_GRANT);
                 claim.writeTo(writer);
                 writer.writeVarLong(amount);
+            }
+            case Message.MissingLeg(TransferId groupId, TransferId legId, boolean resolved) -> {
+                writer.writeByte(MISSING_LEG);
+                groupId.writeTo(writer);
+                legId.writeTo(writer);
+                writer.writeBoolean(resolved);
             }
             case Message.RecountRequest(String currency) -> {
                 writer.writeByte(RECOUNT_REQUEST);
@@ -184,6 +191,8 @@ public final class MessageCodec implements RecordFormat<Message> {
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());
             case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(Settings.readFrom(reader));
+            case MISSING_LEG ->
+                new Message.MissingLeg(TransferId.readFrom(reader), TransferId.readFrom(reader), reader.readBoolean());
             case RECOUNT_REQUEST -> new Message.RecountRequest(reader.readString());
             case RECOUNT -> new Message.Recount(reader.readString(), reader.readVarLong());
             case RECOUNT_REPLY ->

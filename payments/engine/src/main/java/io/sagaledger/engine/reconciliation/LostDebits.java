@@ -74,8 +74,11 @@ public final class LostDebits {
         return new ApplyResult.Ready(refusal == null ? saga.toResponse() : createRefusal(loss, refusal));
     }
 
-    /** Returns the refusal of {@link #completeOpenRetry}, or null, without an effect. {@code saga} must not be a hold. */
+    /** Returns the refusal of {@link #completeOpenRetry} or of a booking in progress, or null, without an effect. {@code saga} must not be a hold. */
     public static Response.@Nullable Problem checkOpenRetry(Saga saga, MachineState state, SagaEngine engine) {
+        if (findBooking(saga, state) != null) {
+            return BOOKING_IN_PROGRESS;
+        }
         Loss loss = findOpenLoss(saga, state);
         if (loss == null) {
             return null;
@@ -92,6 +95,11 @@ public final class LostDebits {
                 : loss;
     }
 
+    /** Returns the missing debit that the new {@code saga} retries and that the operator is booking, or null. */
+    public static @Nullable Loss findBooking(Saga saga, MachineState state) {
+        return SurvivingCredits.findLoss(saga, Loss.State.BOOKING, state.losses, state.context);
+    }
+
     private static Response.Problem createRefusal(Loss loss, Reason refusal) {
         return new Response.Problem(
                 ErrorCode.INVALID_STATE,
@@ -103,7 +111,7 @@ public final class LostDebits {
 
     /** Answers a new {@code saga} that retries a loss which the operator has booked, without moving money. Returns null for any other. */
     public static @Nullable ApplyResult answerBookedRetry(Saga saga, MachineState state, HistoryAppender history) {
-        if (SurvivingCredits.findLoss(saga, Loss.State.BOOKING, state.losses, state.context) != null) {
+        if (findBooking(saga, state) != null) {
             return new ApplyResult.Ready(BOOKING_IN_PROGRESS);
         }
         Loss loss = SurvivingCredits.findLoss(saga, Loss.State.BOOKED, state.losses, state.context);

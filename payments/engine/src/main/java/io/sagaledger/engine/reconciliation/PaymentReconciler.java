@@ -5,12 +5,14 @@ import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.GroupWindow;
+import io.sagaledger.engine.history.MissingLegWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
+import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
@@ -29,8 +31,10 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reconciles a payer's shard with the credits that a payee's shard has executed for it. A credit whose saga is still in flight completes
@@ -91,10 +95,18 @@ public final class PaymentReconciler implements ChannelReconciler {
         long startMillis = requestedMillis < 0 ? state.peerLead.toEarliestOwnMillis(~requestedMillis) : requestedMillis;
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
-            return _ ->
-                    new PeerReport(startMillis, END_OF_TIME, List.of(), Map.of(), settings, GroupCommits.NONE)::toBytes;
+            return _ -> new PeerReport(
+                            startMillis,
+                            END_OF_TIME,
+                            List.of(),
+                            Map.of(),
+                            settings,
+                            GroupCommits.NONE,
+                            List.of(),
+                            List.of())::toBytes;
         }
         Function<GroupWindow, GroupCommits> groupCommits = groups.describeCommits(peerShard);
+        List<SequenceRange> lostSequences = state.losses.listLostSequences();
         return history -> {
             CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis);
             var groupWindow =
@@ -107,7 +119,9 @@ public final class PaymentReconciler implements ChannelReconciler {
                                     .toList(),
                             state.sentFees.copyTotals(peerShard),
                             null,
-                            groupCommits.apply(groupWindow))
+                            groupCommits.apply(groupWindow),
+                            lostSequences,
+                            List.of())
                     .toBytes();
         };
     }
@@ -141,15 +155,26 @@ public final class PaymentReconciler implements ChannelReconciler {
         long startMillis = PeerReport.readStartMillis(description);
         long scanMillis = state.peerLead.toEarliestOwnMillis(startMillis) - CreditWindow.TIME_MARGIN_MILLIS;
         BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter(scanMillis);
+        List<MissingLegWindow.Leg> legsOfOpenGroups = new MissingLegs(state).listCompletedLegs();
         return history -> {
             PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
+            Predicate<TransferId> isLost = id -> id.shard() == peerShard && report.isLostSequence(id.sequence());
+            var missingLegs = new MissingLegWindow(isLost, startMillis, report.endMillis());
+            if (!report.lostSequences().isEmpty()) {
+                missingLegs.readLegs(history, scanMillis);
+            }
+            List<TransferId> missingLegIds = Stream.concat(
+                            missingLegs.getLegs().stream(),
+                            legsOfOpenGroups.stream().filter(leg -> isLost.test(leg.id())))
+                    .map(leg -> MissingLegs.toRecordId(leg.groupId(), leg.id()))
+                    .toList();
             CreditWindow settled = CreditWindow.readSettledCredits(
                     history,
                     context.getSharding(),
                     context.getShard(),
                     peerShard,
                     startMillis,
-                    report.endMillis(),
+                    missingLegs.getEndMillis(),
                     scanMillis);
             return new Comparison(
                     new PeerReport(
@@ -158,7 +183,9 @@ public final class PaymentReconciler implements ChannelReconciler {
                                     CreditComparison.findUnmatchedCredits(report.credits(), settled, history),
                                     report.sentFees(),
                                     null,
-                                    groupFilter.apply(report.groupCommits(), history))
+                                    groupFilter.apply(report.groupCommits(), history),
+                                    List.of(),
+                                    missingLegIds)
                             .toBytes(),
                     settled.getEndMillis());
         };
@@ -179,6 +206,7 @@ public final class PaymentReconciler implements ChannelReconciler {
             recordVanishedCredits(peerShard, report);
             report.credits().forEach(this::recordFinding);
             groups.applyFindings(report.groupCommits());
+            report.missingLegIds().forEach(id -> new MissingLegs(state).putRecord(id, 0));
         } else {
             report.credits()
                     .forEach(loss -> state.losses.addLevel2Loss(

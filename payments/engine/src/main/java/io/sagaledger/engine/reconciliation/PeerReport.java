@@ -4,7 +4,9 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.table.Loss;
+import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sentFees by currency, all fees that the describing shard has sent to the peer's sweeps
  * @param settings present in a report for the control shard, which may have lost changes
+ * @param lostSequences in a description, those of the ids that the describing shard has lost
+ * @param missingLegIds in findings, the ids of the {@link MissingLegs} records for those sequences
  */
 record PeerReport(
         long startMillis,
@@ -21,7 +25,9 @@ record PeerReport(
         List<Loss> credits,
         Map<String, Long> sentFees,
         @Nullable Settings settings,
-        GroupCommits groupCommits) {
+        GroupCommits groupCommits,
+        List<SequenceRange> lostSequences,
+        List<TransferId> missingLegIds) {
     static PeerReport readFrom(ByteReader reader, LevelRules rules) {
         return new PeerReport(
                 rules.repairsLosses() ? reader.readVarLong() : 0,
@@ -29,11 +35,17 @@ record PeerReport(
                 reader.readList(rules.repairsLosses() ? Loss::readFrom : Loss::readLevel2),
                 reader.readMap(ByteReader::readVarLong),
                 reader.readNullable(Settings::readFrom),
-                rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE);
+                rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE,
+                reader.hasRemaining() ? reader.readList(SequenceRange::readFrom) : List.of(),
+                reader.hasRemaining() ? reader.readList(TransferId::readFrom) : List.of());
     }
 
     static long readStartMillis(byte[] report) {
         return new ByteReader(report).readVarLong();
+    }
+
+    boolean isLostSequence(long sequence) {
+        return lostSequences.stream().anyMatch(range -> range.containsSequence(sequence));
     }
 
     byte[] toBytes() {
@@ -44,6 +56,11 @@ record PeerReport(
         writer.writeMap(sentFees, (total, target) -> target.writeVarLong(total));
         writer.writeNullable(settings, Settings::writeTo);
         groupCommits.writeTo(writer);
+        // Both lists are empty before level 4, whose reports end here.
+        if (!lostSequences.isEmpty() || !missingLegIds.isEmpty()) {
+            writer.writeList(lostSequences, SequenceRange::writeTo);
+            writer.writeList(missingLegIds, TransferId::writeTo);
+        }
         return writer.toByteArray();
     }
 }

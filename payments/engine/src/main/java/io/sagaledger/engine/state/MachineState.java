@@ -37,6 +37,7 @@ import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.engine.table.PeerLead;
 import io.sagaledger.engine.table.RecentUpdates;
 import io.sagaledger.engine.table.RefundCounters;
+import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.PageCopier;
@@ -182,6 +183,7 @@ public final class MachineState {
             return;
         }
         long lastSkipped = generation * SEQUENCES_PER_MILLISECOND;
+        losses.addLostSequences(new SequenceRange(sagas.getLastSequence() + 1, lastSkipped));
         sagas.skipSequencesThrough(lastSkipped);
         refunds.skipVersionsThrough(lastSkipped);
         quotaAllowances.discardAllowances();

@@ -32,7 +32,9 @@ public record Loss(Losses.Transfer transfer, State state, long stateValue, int b
         /** The value is the account to which the operator has booked the loss. */
         BOOKED(7, false),
         /** A leg that the retry of a lost group must not pay again. The value is the hash of the group's legs. */
-        SURVIVING_LEG(8, false);
+        SURVIVING_LEG(8, false),
+        /** A lost leg whose group keeps its key. The value is the time at which a retry found no missing debit for it, or 0. */
+        MISSING_LEG(9, false);
 
         private static final CodeTable<State> CODES = new CodeTable<>("loss state", List.of(values()));
 

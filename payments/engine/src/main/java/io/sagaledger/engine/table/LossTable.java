@@ -47,6 +47,9 @@ public final class LossTable {
     /** By the start of each gap since level 4, the number of accounts that precede it. */
     private final NavigableMap<Long, Integer> accountCountsByGapStart = new TreeMap<>();
 
+    /** The sequences that each generation since level 4 has skipped. Only a lost entry can have issued one. */
+    private final List<SequenceRange> lostSequences = new ArrayList<>();
+
     private long listedCount;
 
     private int sentRepeatCount;
@@ -70,6 +73,19 @@ public final class LossTable {
         } else if (context.getRules().repairsLosses()) {
             newAccounts.startGeneration(startMillis, endMillis);
         }
+    }
+
+    public void addLostSequences(SequenceRange range) {
+        if (context.getRules().recordsLostSequences()) {
+            if (lostSequences.size() == MAX_GAP_COUNT) {
+                lostSequences.removeFirst();
+            }
+            lostSequences.add(range);
+        }
+    }
+
+    public List<SequenceRange> listLostSequences() {
+        return List.copyOf(lostSequences);
     }
 
     /** Returns the start of the newest generation, or 0. */
@@ -211,6 +227,7 @@ public final class LossTable {
             losses.captureValues()
                     .filter(loss -> loss.state() == Loss.State.REPEATED
                             || loss.state() == Loss.State.RETRIED
+                            || (loss.state() == Loss.State.MISSING_LEG && loss.stateValue() != 0)
                             || (loss.state() == Loss.State.SURVIVING_LEG
                                     && !context.getRules().keepsSurvivingLegs()))
                     .forEach(this::removeLoss);
@@ -277,6 +294,9 @@ public final class LossTable {
                 target.writeVarLong(entry.getValue());
             });
         }
+        if (context.getRules().recordsLostSequences()) {
+            writer.writeList(lostSequences, SequenceRange::writeTo);
+        }
     }
 
     public void restore(ByteReader reader) {
@@ -290,6 +310,9 @@ public final class LossTable {
             for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
                 accountCountsByGapStart.put(reader.readVarLong(), reader.readVarInt());
             }
+        }
+        if (context.getRules().recordsLostSequences()) {
+            lostSequences.addAll(reader.readList(SequenceRange::readFrom));
         }
     }
 
