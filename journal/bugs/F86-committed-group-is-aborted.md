@@ -26,3 +26,6 @@ or if the commit is known only from the credit of another shard's leg, and the c
 ## Tests
 
 In `DeferredAbortScenarioTest`: `completesGroupWhoseCommitOnlyAnUnreachableShardKnows` and `abortsUncommittedGroupOnceItsShardsHaveReported`.
+
+The two open cases are expected to fail in `CommittedGroupRecoveryTest`: `paysAnOverdueLegWhoseVoteWasLost` and `paysEveryLegOfAGroupWhoseCommitOnlyACreditShows`. Both pass with a deadline that the group does not reach.
+No fix was tried. The first needs a leg to outlive its deadline at its timer, its replies and its verdicts until the coordinator has reported. The second needs the coordinator to wait until the group's other shards have reconciled with each other.
