@@ -4,7 +4,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## Forced recovery
 
-- Repeated credits wait on the heap.
+- Repeated credits wait on the heap. A reconciliation of more than 5,000 lost legs is untested.
+- A payer's bank cannot tell whether a leg in `missing_legs` needs a retry or a new transfer, because only the payee's bank sees a missing debit.
 - A generation that 0.3.0 starts counts as forced half of the time, because 0.3.0 records that nowhere. It can cause a needless wait or set-aside.
 - A forced recovery does not use the replica that the source of an unfinished move retains; the command only names it.
 - An undecided group may commit again although a lost entry had aborted it on a shard that has not reported yet.
@@ -23,6 +24,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 ## Archive
 
 - Untested: reads by id through merged indexes after keys expire, rehearsals beside a live cluster, and cursors after two restores.
+- After a restore without the key file, the new cluster shares the source's archive under another key, so `archive reencrypt` fails there.
 - A block whose key id and other bytes are both damaged looks like a missing key, and would block releases.
 
 ## API and clients
@@ -30,6 +32,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A blank line above 16 KiB gets 413, and so has an index. `?key=` with invalid UTF-8 matches U+FFFD. Valid times with a leap second or ten fraction digits get 400.
 - A group of 100 legs whose metadata needs escapes can exceed the 16 KiB of a batch line, which the Java client always uses.
 - On three starved cores, a flood of valid reads stalls an API thread for over 1 s, and other banks' freezes then get 503. 0.3.0 does the same; on eight cores neither does.
+- A slowly rising flood got a steady, retrying bank refused, and both together reached only half of the capacity. 0.3.0 does the same. `FloodDetector` counts retries as demand.
 - At `max_connections`, a running connection is closed if the largest caller's 256 oldest are busy. `ReadPacer` counts TLS handshakes as read time.
 - With four clusters on five cores, two refused approval lines per second expired 6 to 14% of the valid payments; with two clusters none. The tester's endpoint was not ruled out.
 - The example endpoint starts every late verdict at its first node, so a paused one costs each 2.2 s. `GET /v1/losses` takes 5 to 7 s on 60 idle shards.

@@ -114,6 +114,10 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F132: A lost index of a parent kept all history on a late node](F132-lost-parent-index-keeps-history-on-late-node.md)
 - [F133: A damaged copy of a catalog was not replaced](F133-damaged-catalog-copy-blocks-key-rotation.md)
 - [F134: A stop during the write of the feature level on a full volume was fatal](F134-stop-on-full-volume-is-fatal.md)
+- [F136: A group that is retried during `audit resolve` reports a paid leg as compensated](F136-retry-during-booking-compensates-paid-leg.md)
+- [F141: A second forced recovery commits an undecided retry of a group](F141-adopted-leg-commits-retry.md)
+- [F142: An aborted group is committed after a forced recovery](F142-aborted-group-is-committed.md)
+- [F143: A reset of the channels discards the abort request of a freeze or suspension](F143-reset-discards-abort-request.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
