@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -109,8 +110,15 @@ class ReverseProxyTest {
         String line = "{\"op\":\"get_account\",\"id\":" + payer + " ".repeat(170) + "}\n";
         Path batch = Files.writeString(directory.resolve("batch.ndjson"), line.repeat(lineCount));
 
+        int logLength = readProxyLog().length();
+
         String output = runCurl("/v1/batch", (options + "|--data-binary|@" + batch).split("\\|", -1));
 
+        // A node that ends its response early causes another message, and fails the test.
+        assumeFalse(
+                proxy == ReverseProxy.CADDY
+                        && readProxyLog().substring(logLength).contains("use of closed network connection"),
+                "K7: Caddy closed its own connection to the node");
         List<JsonNode> results =
                 MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(output).readAll();
         assertThat(results.size()).isEqualTo(lineCount);
@@ -153,6 +161,10 @@ class ReverseProxyTest {
     private static JsonNode createTransfer(String key) throws Exception {
         return operator.getResult(
                 "POST /v1/transfers", key, "{'payer':%d,'payee':%d,'amount':5}".formatted(payer, payer + 1));
+    }
+
+    private static String readProxyLog() throws IOException {
+        return Files.readString(directory.resolve("proxy.log"));
     }
 
     private static String runCurl(String path, String... options) throws Exception {
