@@ -114,7 +114,8 @@ class ReverseProxyTest {
 
         String output = runCurl("/v1/batch", (options + "|--data-binary|@" + batch).split("\\|", -1));
 
-        // A node that ends its response early causes another message, and fails the test.
+        // A node that ends its response early does not cause this message, so the test fails unless Caddy's race
+        // occurs in the same request.
         assumeFalse(
                 proxy == ReverseProxy.CADDY
                         && readProxyLog().substring(logLength).contains("use of closed network connection"),
