@@ -8,7 +8,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A payer's bank cannot tell whether a leg in `missing_legs` needs a retry or a new transfer, because only the payee's bank sees a missing debit.
 - A generation that 0.3.0 starts counts as forced half of the time, because 0.3.0 records that nowhere. It can cause a needless wait or set-aside.
 - A forced recovery does not use the replica that the source of an unfinished move retains; the command only names it.
-- An undecided group may commit again although a lost entry had aborted it on a shard that has not reported yet.
+- In one run beside a blocked shard, a credited leg ended as `expired` and kept its missing debit. It resembles the open case of [F79](bugs/F79-declined-retry-binds-the-key.md), and was not traced.
 - If the recovery loses the rotation of the token that forced it, the command omits its report of lost controls.
 - `force-recovery` prints "Forced" also when the consent then lapses.
 

@@ -21,3 +21,9 @@ A model acting as an independent tester showed that a steady bank with 600 payme
 The share is now half of the limit until the endpoint has four times the limit, and none was declined in two runs. The same test covers the thresholds.
 
 A bank that sends several times as much can still reach its share behind a bulk sender. The whole limit for each bank would end that, but would let one offline endpoint fill a shard's heap.
+
+## Third attempt
+
+The original case still failed in eight of eight runs, with 2 to 13 answers of 429 for the other bank. The write window counts writes, so the bulk sender's large ones reached the owner's limit of 8 MiB of unapplied entries,
+at which it refused everybody. Up to 12 MiB, `WriteReserve` now admits 1,280 writes per second of each participant. The case then passed twice.
+`LargeWriteScenarioTest` shows it.

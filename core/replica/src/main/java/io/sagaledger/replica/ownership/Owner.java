@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Owner implements CallOwner {
     private static final int MAX_ENTRY_BYTES = 256 << 10;
-    /** New work is refused above this volume of proposed and unapplied entries; decisions at twice this. */
+    /** Above this volume of proposed and unapplied entries, new work needs the {@link WriteReserve}. Decisions are refused at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
     /** Every message acknowledges the reverse channel. The log keeps one of those per channel in this time, which saves 3 B per message. */
@@ -54,6 +54,7 @@ final class Owner implements CallOwner {
     private final long[] nextAcknowledgementNanosBySource;
     private final KeyDeduplicator keys;
     private final ReconciliationGuard reconciliation;
+    private final WriteReserve reserve = new WriteReserve();
 
     /** Internal writes that wait for a reconciliation. The next owner would repeat the calls that they answer. */
     private List<MachineRequest> blockedWrites = new ArrayList<>();
@@ -146,7 +147,7 @@ final class Owner implements CallOwner {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         } else if (refusal != null) {
             ports.refuseWrite(forwarded, refusal);
-        } else if (!hasCapacity(forwarded.write())) {
+        } else if (!tryAdmitBytes(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (isStorageBehind(forwarded.write())) {
             // The origin repeats an unavailable write, at the next owner if there is one.
@@ -189,8 +190,12 @@ final class Owner implements CallOwner {
     }
 
     /** Finishing admitted work comes before admitting more. */
-    private boolean hasCapacity(MachineRequest write) {
-        return unappliedBytes < (write.getWorkClass() == WorkClass.DECISION ? 2 : 1) * MAX_UNAPPLIED_BYTES;
+    private boolean tryAdmitBytes(ForwardedWrite forwarded) {
+        MachineRequest write = forwarded.write();
+        return unappliedBytes < (write.getWorkClass() == WorkClass.DECISION ? 2 : 1) * MAX_UNAPPLIED_BYTES
+                || (unappliedBytes < MAX_UNAPPLIED_BYTES * 3 / 2
+                        && reserve.tryAdmitWrite(
+                                forwarded.principal().participantId(), write.getWeight(), context.getNowNanos()));
     }
 
     private boolean isStorageBehind(MachineRequest write) {
