@@ -21,9 +21,23 @@ If three clocks that were ahead are slewed back, a lead now follows their lower 
 
 `ClusterClockTest.ignoresAnOwnerWhoseSlowClockIsBeingSlewed`.
 
+## Two absent sites
+
+Another such tester showed that, with two sites absent, a node followed its own clock if that ran ahead: the estimate advances with the monotonic clock, and only three clocks could move it. A slew of 8.3% expired a hold 1.1 s early.
+
+The estimate now also stays at or below the highest clock of the other sites, unless that is further behind than drift explains: 2 s, plus a tenth of the time without a majority's samples. So no single clock puts log time ahead, and two clocks that step back by more are still ignored.
+`ClusterClockTest.ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent` shows it.
+
+The cost is that two other clocks that both run slow now make deadlines late. That takes two faults, and late deadlines forget no key.
+
 ## What remains
 
-Another such tester showed that, with two sites absent, a node follows its own clock if that runs ahead: the estimate advances with the monotonic clock, and only three clocks can move it. A slew of 8.3% expired a hold 1.1 s early.
-The node sees the same samples if the two other clocks run slow, so no rule keeps log time exact in both cases. Following the two that fall behind would make deadlines late instead of early, and has not been tried.
+Three clocks show only their differences, so each case below has a twin with the same samples and another right answer. No rule is right in both, and the rule that is implemented keeps the twin exact.
 
-`ClusterClockTest.ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent` is expected to fail.
+| Wrong while two sites are absent | Log time | Its twin |
+|---|---|---|
+| The owner's clock runs slow | Late, until it sees another owner's entry | Both other clocks run ahead |
+| Both other clocks run slow | Late | The owner's clock runs ahead |
+| The owner's clock and another run ahead | Early, at the lower of their rates | The third clock runs slow |
+
+`ClusterClockTest` has an expected failure for each row.

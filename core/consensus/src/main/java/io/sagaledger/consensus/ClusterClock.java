@@ -40,6 +40,9 @@ final class ClusterClock {
     /** A smaller change of the majority's offset in one update is drift or jitter, and a larger one is a step of their clocks. */
     private static final long MAX_DRIFT_PER_UPDATE_MILLIS = 250;
 
+    /** A clock that is being slewed gains at most 1/10 of the elapsed time. */
+    private static final int MAX_CLOCK_RATE_ERROR_DIVISOR = 10;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
@@ -47,6 +50,7 @@ final class ClusterClock {
     private final long[] sampleNanos = new long[SITE_COUNT];
     private long wallOffsetMillis;
     private boolean hasMajoritySample;
+    private long majoritySampleNanos;
 
     /** Whether three clocks have agreed since this process started. */
     private boolean wallOffsetConfirmed;
@@ -130,7 +134,8 @@ final class ClusterClock {
             // The estimate moves only as far as three clocks require, so two wrong ones cannot move it when two others
             // are absent.
             long lowerBound = offsets[count - QUORUM_SIZE];
-            long upperBound = offsets[QUORUM_SIZE - 1];
+            long upperBound =
+                    Math.min(offsets[QUORUM_SIZE - 1], findDriftBound().orElse(Long.MAX_VALUE));
             long previousOffsetMillis = wallOffsetMillis;
             wallOffsetMillis =
                     Math.clamp(hasMajoritySample ? wallOffsetMillis : selectFirstOffset(), lowerBound, upperBound);
@@ -138,6 +143,7 @@ final class ClusterClock {
                 driftMillis += wallOffsetMillis - previousOffsetMillis;
             }
             hasMajoritySample = true;
+            majoritySampleNanos = updateNanos;
             wallOffsetConfirmed |= IntStream.rangeClosed(0, count - QUORUM_SIZE)
                     .anyMatch(index -> offsets[index + QUORUM_SIZE - 1] - offsets[index] <= MAX_SKEW_MILLIS);
             if (!wallOffsetConfirmed) {
@@ -152,6 +158,23 @@ final class ClusterClock {
         if (Math.abs(newOffsetMillis - offsetMillis) >= MIN_CHANGE_MILLIS) {
             publishOffset(newOffsetMillis);
         }
+    }
+
+    /**
+     * Returns the highest sample of the other sites, unless it is further behind the estimate than drift explains. The estimate
+     * advances with the local monotonic clock, so with three sites nothing else would keep one fast clock from moving it.
+     */
+    private OptionalLong findDriftBound() {
+        long uncheckedMillis = (updateNanos - majoritySampleNanos) / Timeouts.MILLISECOND_NANOS;
+        long highestOffsetMillis = IntStream.range(0, SITE_COUNT)
+                .filter(site -> site != localSite && !time.hasElapsed(sampleNanos[site], SAMPLE_LIFETIME_NANOS))
+                .mapToLong(site -> siteOffsetMillis[site])
+                .max()
+                .orElseThrow();
+        long maxDriftMillis = MAX_SKEW_MILLIS + uncheckedMillis / MAX_CLOCK_RATE_ERROR_DIVISOR;
+        return hasMajoritySample && wallOffsetMillis - highestOffsetMillis <= maxDriftMillis
+                ? OptionalLong.of(highestOffsetMillis)
+                : OptionalLong.empty();
     }
 
     /** Returns the estimate of the previous process if the clock of a site that satisfies {@code siteFilter} still agrees with it. */

@@ -62,21 +62,70 @@ class ClusterClockTest {
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, 0", "83333, 0", "83333, 120000"})
+    void ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent(long rateErrorPpm, long isolationMillis) {
+        TestCluster cluster = startThreeSitesWithDrift(rateErrorPpm);
+        cluster.isolateNodes(0);
+        cluster.runFor(isolationMillis);
+        cluster.healNetwork();
+        cluster.runFor(180_000);
+
+        assertExactLogTime(cluster);
+    }
+
+    @Test
+    void ignoresTwoFollowersWhoseClocksRunAheadWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(0, 30_000, 30_000));
+    }
+
+    @Test
+    void ignoresAFollowerWhoseClockRunsSlowWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(0, -30_000));
+    }
+
+    /** The owner gets the same samples as if the clocks of both followers ran ahead. */
     @Test
     @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
-    void ignoresAnOwnerWhoseClockRunsAheadWhileTwoSitesAreAbsent() {
-        var cluster = new TestCluster(1, 1);
-        List<TestNode> members = cluster.getMemberNodes(0);
-        members.getFirst().clockRateErrorPpm = 30_000;
-        members.forEach(TestNode::startProcess);
-        cluster.runFor(10_000);
-        members.subList(3, NodeIds.SITE_COUNT).forEach(TestNode::crashProcess);
+    void ignoresAnOwnerWhoseClockRunsSlowWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(-30_000));
+    }
+
+    /** The owner gets the same samples as if its own clock ran ahead. */
+    @Test
+    @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
+    void ignoresTwoFollowersWhoseClocksRunSlowWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(0, -30_000, -30_000));
+    }
+
+    /** The owner gets the same samples as if the third clock ran slow. */
+    @Test
+    @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
+    void ignoresAnOwnerAndAFollowerWhoseClocksRunAheadWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(30_000, 30_000));
+    }
+
+    private static void assertExactLogTime(TestCluster cluster) {
         cluster.runFor(120_000);
 
         long leadMillis = commitAndMeasureLead(cluster);
 
-        assertThat(cluster.getNode(cluster.findOwner(0))).isSameAs(members.getFirst());
+        assertThat(cluster.getNode(cluster.findOwner(0)))
+                .isSameAs(cluster.getMemberNodes(0).getFirst());
         assertAll(() -> assertThat(leadMillis).isBetween(-500L, 500L));
+    }
+
+    /** {@code rateErrorsPpm} starts with the owner's clock. */
+    private static TestCluster startThreeSitesWithDrift(long... rateErrorsPpm) {
+        var cluster = new TestCluster(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        for (int index = 0; index < rateErrorsPpm.length; index++) {
+            members.get(index).clockRateErrorPpm = rateErrorsPpm[index];
+        }
+        members.forEach(TestNode::startProcess);
+        cluster.runFor(10_000);
+        members.subList(3, NodeIds.SITE_COUNT).forEach(TestNode::crashProcess);
+        return cluster;
     }
 
     /** Restarts the owner on its former monotonic clock, as one of three sites. */
