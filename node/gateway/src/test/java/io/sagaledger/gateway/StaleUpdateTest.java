@@ -183,6 +183,31 @@ class StaleUpdateTest extends GatewayTestBase {
         assertThat(readResponses(socket)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 " + expected);
     }
 
+    @Test
+    void datesAPipelinedUpdateFromItsArrival() throws Exception {
+        assertThat(exchangePipelinedUpdate(600)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200");
+
+        assertThat(backend.fencedWrites).singleElement().matches(write -> write.waitMillis() >= 600);
+    }
+
+    /** A shard compares an update only with those of the last {@code TIMEOUT_MILLIS}. */
+    @Test
+    void refusesAPipelinedUpdateThatWaitedBeyondItsTimeout() throws Exception {
+        assertThat(exchangePipelinedUpdate(FencedWrite.TIMEOUT_MILLIS + 100))
+                .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 503");
+
+        assertThat(backend.fencedWrites).isEmpty();
+    }
+
+    private String exchangePipelinedUpdate(long delayMillis) throws Exception {
+        backend.deferredRequests = GetAccount.class::isInstance;
+        Socket socket = sendRaw("GET /v1/accounts/1" + HEADERS + "\r\n" + UPDATE);
+        Runnable firstResponse = backend.deferredResponses.take();
+        Thread.sleep(delayMillis);
+        firstResponse.run();
+        return readResponses(socket);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -90,9 +90,14 @@ public abstract class Exchange {
         return connection.getArrivals().getMonitor().wasInterruptedAfter(earliestArrivalNanos);
     }
 
-    /** Returns how long the input that is being processed may have waited, if that was through a recent stall of the event loop, and otherwise 0. */
+    /** Returns whether requests of this connection wait for the responses to earlier ones. */
+    public boolean isPipelined() {
+        return false;
+    }
+
+    /** Returns how long the input that is being processed may have waited, if that was in a pipeline or through a recent stall of the event loop, and otherwise 0. */
     public final long getStallWaitNanos() {
-        return connection.getArrivals().getMonitor().wasStalledAfter(earliestArrivalNanos)
+        return isPipelined() || connection.getArrivals().getMonitor().wasStalledAfter(earliestArrivalNanos)
                 ? System.nanoTime() - earliestArrivalNanos
                 : 0;
     }

@@ -40,6 +40,8 @@ final class Http1Handler extends ChannelDuplexHandler {
     private @Nullable Http1Exchange current;
     private boolean contentQueued;
     private boolean resetsOnClose;
+    /** Stays set, because further pipelined requests can wait undecoded. */
+    private boolean pipelined;
 
     Http1Handler(Connection connection) {
         this.connection = connection;
@@ -87,6 +89,7 @@ final class Http1Handler extends ChannelDuplexHandler {
             }
         }
         if (!queuedMessages.isEmpty()) {
+            pipelined = true;
             connection.getMemory().recordBufferUsage(PIPELINED_REQUESTS_BYTES);
         }
         updateThrottle();
@@ -145,6 +148,11 @@ final class Http1Handler extends ChannelDuplexHandler {
             boolean isHttp10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
             supportsChunks = !isHttp10 || needsChunksDespiteHttp10(request);
             keepAlive = !isHttp10 && request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+        }
+
+        @Override
+        public boolean isPipelined() {
+            return pipelined;
         }
 
         @Override

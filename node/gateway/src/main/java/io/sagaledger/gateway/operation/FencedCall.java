@@ -45,10 +45,16 @@ record FencedCall(
                     ErrorCode.NO_QUORUM,
                     "The request waited while this node was paused or had no quorum. It had no effect.");
         }
+        long inputWaitMillis = TimeUnit.NANOSECONDS.toMillis(exchange.getStallWaitNanos());
+        if (exchange.isPipelined() && inputWaitMillis > FencedWrite.TIMEOUT_MILLIS) {
+            throw ApiException.of(
+                    ErrorCode.NO_QUORUM,
+                    "The update waited too long behind earlier requests of its connection. It had no effect.");
+        }
         long expiryNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
         long waitMillis = backend.getFeatureLevel() >= FeatureLevel.LEVEL_4
-                ? Math.min(TimeUnit.NANOSECONDS.toMillis(exchange.getStallWaitNanos()), FencedWrite.TIMEOUT_MILLIS)
+                ? Math.min(inputWaitMillis, FencedWrite.TIMEOUT_MILLIS)
                 : 0;
         return new FencedCall(call, deadlineMillis, waitMillis, key, expiryNanos, eventLoop);
     }
