@@ -8,8 +8,8 @@ The graceful stop waited for operations, and not for their responses.
 
 ## Fix
 
-It also waits, within the same 30 s, until no connection has unsent bytes or an unfinished response to a complete request. Event streams and batches that are still
-arriving do not delay it. The cost: a client that reads nothing delays the stop by the whole 30 s.
+It also waits, within the same timeout, until no connection has unsent bytes or an unfinished response to a complete request. Event streams and batches that are still
+arriving do not delay it. The cost: a client that reads nothing delays the stop by that whole timeout.
 
 ## Test
 

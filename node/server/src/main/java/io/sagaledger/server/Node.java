@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
-    /** Exceeds the longest transfer timeout. */
-    private static final Duration OPEN_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    /** Exceeds the 56 s after which every request has an answer. */
+    private static final Duration OPEN_REQUEST_TIMEOUT = Duration.ofSeconds(60);
     /** Lets responses reach their sockets, and peers' calls to this node finish: two WAN round trips and some slack. */
     private static final Duration LINGER_DURATION = Duration.ofMillis(500);
 

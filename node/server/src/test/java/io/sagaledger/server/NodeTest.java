@@ -37,6 +37,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -70,8 +71,10 @@ class NodeTest {
                 .isEqualTo(130);
     }
 
-    @Test
-    void answersOpenRequestBeforeGracefulStopEnds() throws Exception {
+    /** A hold that is being approved keeps its request open for longer than any transfer. */
+    @ParameterizedTest
+    @CsvSource({"/v1/transfers, 3000", "/v1/holds, 33000"})
+    void answersOpenRequestBeforeGracefulStopEnds(String path, int timeoutMillis) throws Exception {
         HttpServer endpoint = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         CountDownLatch posted = new CountDownLatch(1);
         endpoint.createContext("/", exchange -> {
@@ -90,7 +93,7 @@ class NodeTest {
             cluster.callApi(
                     0, "POST", "/v1/accounts", "{'id':3,'currency':'EUR','opening_balance':100,'participant':'bank'}");
             var response = executor.submit(() -> cluster.sendRequest(
-                    1, "POST", "/v1/transfers", "{'payer':3,'payee':4,'amount':1,'timeout_ms':3000}"));
+                    1, "POST", path, "{'payer':3,'payee':4,'amount':1,'timeout_ms':%d}".formatted(timeoutMillis)));
             posted.await();
 
             cluster.stopNode(1);
