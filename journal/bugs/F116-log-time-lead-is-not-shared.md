@@ -1,6 +1,6 @@
 # F116: A lead of log time was not shared between nodes
 
-Found by a model acting as an independent tester. Fixed from level 4 on.
+Found by a model acting as an independent tester.
 
 ## How it showed
 
@@ -18,10 +18,8 @@ The receiver starts 20 ms lower, so the reports cannot hold each other up.
 
 The cost is that the lead now reaches every shard, including those that logged nothing during the fault, and ends their retention early too. Any traffic or audit during the fault did that already.
 
-## What remains
-
-Before level 4 no report is sent, because 0.3.0 would take it for a latency histogram, and its consensus frames reject further bytes.
+Nodes that run 0.3.0 get no report, because they would take it for a latency histogram. The first fix sent none before level 4; a model acting as an independent reviewer pointed out that each peer's release is known.
 
 ## Tests
 
-`LogLeadReporterTest`, of which `sharesALeadBeforeLevel4` is expected to fail.
+`LogLeadReporterTest`.

@@ -166,9 +166,8 @@ final class NodeReplicas {
                 node,
                 (peer, frame) -> context.transport.sendFrame(peer, Lane.CONSOLE, LogLeadReporter.REPORT_WORKER, frame));
         threads.scheduleTask(LogLeadReporter.INTERVAL, () -> {
-            int activeLevel = context.featureLevel.getLevel();
-            var nodes = context.membership.getMap().nodes();
-            threads.consensus.postTask(state -> leadReporter.reportLead(state, activeLevel, nodes));
+            var nodes = context.descriptions.listNodes();
+            threads.consensus.postTask(state -> leadReporter.reportLead(state, nodes));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         threads.scheduleTask(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,12 +27,7 @@ class RevokedTokenTest {
     void refusesTheTokenAtAnEmptyNodeAndAtRebootedOnes(@TempDir Path directory) throws Exception {
         try (var cluster = new InProcessCluster(directory)) {
             cluster.startAllNodes();
-            String validToken = cluster.callApi(0, "POST", "/v1/operators/root/tokens", "{'role':'admin'}")
-                    .get("token")
-                    .asText();
-            assertThat(cluster.sendUntilDefinite(validToken, 0, "DELETE", "/v1/operators/init/tokens/1", "")
-                            .statusCode())
-                    .isEqualTo(200);
+            String validToken = revokeInitialToken(cluster);
             cluster.waitUntil(
                     () -> hasStoredRevocation(cluster.getConfig(3)) && hasStoredRevocation(cluster.getConfig(4)));
             cluster.closeAllNodes();
@@ -60,6 +57,38 @@ class RevokedTokenTest {
             assertThat(cluster.sendRequest(EMPTY_NODE, "GET", "/metrics", "").statusCode())
                     .isIn(401, 503);
         }
+    }
+
+    @Test
+    void refusesTheTokenAtAnEmptyNodeBeforeTheUpgradeIsFinalized(@TempDir Path directory) throws Exception {
+        try (var cluster = new InProcessCluster(directory, 1, FeatureLevel.LEVEL_3)) {
+            cluster.startAllNodes();
+            String validToken = revokeInitialToken(cluster);
+            cluster.waitUntil(
+                    () -> cluster.sendRequest(3, "GET", "/metrics", "").statusCode() == 401);
+            IntStream.of(0, 1, EMPTY_NODE).forEach(cluster::crashNode);
+            Files.move(cluster.getConfig(EMPTY_NODE).dataDirectory(), directory.resolve("lost-disk"));
+
+            cluster.startNode(EMPTY_NODE);
+
+            assertThat(cluster.sendUntilDefinite(validToken, EMPTY_NODE, "GET", "/metrics", "")
+                            .statusCode())
+                    .isEqualTo(200);
+            assertThat(cluster.sendRequest(EMPTY_NODE, "POST", FORCE_PATH, FORCE_BODY)
+                            .statusCode())
+                    .isIn(401, 503);
+        }
+    }
+
+    /** Returns the token that replaces it. */
+    private static String revokeInitialToken(InProcessCluster cluster) throws Exception {
+        String validToken = cluster.callApi(0, "POST", "/v1/operators/root/tokens", "{'role':'admin'}")
+                .get("token")
+                .asText();
+        assertThat(cluster.sendUntilDefinite(validToken, 0, "DELETE", "/v1/operators/init/tokens/1", "")
+                        .statusCode())
+                .isEqualTo(200);
+        return validToken;
     }
 
     private static boolean hasStoredRevocation(NodeConfig config) throws Exception {

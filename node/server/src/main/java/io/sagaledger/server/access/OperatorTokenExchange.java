@@ -53,8 +53,8 @@ public final class OperatorTokenExchange {
         this.sender = sender;
     }
 
-    /** The frames and the file belong to level 4. */
-    boolean isEnabled() {
+    /** The file belongs to level 4. */
+    boolean isFileEnabled() {
         return activeLevel.getAsInt() >= FeatureLevel.LEVEL_4;
     }
 
@@ -74,18 +74,17 @@ public final class OperatorTokenExchange {
 
     /**
      * Asks every connected node for newer tokens. The result tells whether the nodes that replied within {@code REPLY_TIMEOUT} span a majority of sites.
-     * Until {@link #isEnabled}, every connected node counts as having replied.
+     * A node of an older release is not asked, and counts as having replied.
      */
     public CompletableFuture<Boolean> queryPeers() {
         List<ClusterView.Node> connected =
                 nodes.get().stream().filter(ClusterView.Node::reachable).toList();
         var query = new Query(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
-        if (isEnabled()) {
-            connected.stream()
-                    .map(ClusterView.Node::id)
-                    .filter(node -> node != localNode)
-                    .forEach(query.pendingNodes()::add);
-        }
+        connected.stream()
+                .filter(node -> node.supportsLevel(FeatureLevel.LEVEL_4))
+                .map(ClusterView.Node::id)
+                .filter(node -> node != localNode)
+                .forEach(query.pendingNodes()::add);
         long nonce = ThreadLocalRandom.current().nextLong();
         queriesByNonce.put(nonce, query);
         ByteWriter frame = startFrame(false, nonce);

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.time.Duration;
 import java.util.Collection;
@@ -18,15 +19,14 @@ public record LogLeadReporter(int localNode, FrameSender sender) {
     /** The worker address that marks a frame on the console lane as such a report. */
     public static final int REPORT_WORKER = 5;
 
-    /** Sends nothing below level 4, because an older release would take the frame for a histogram. */
-    public void reportLead(ConsensusNode consensus, int activeLevel, Collection<Integer> nodes) {
-        if (activeLevel < FeatureLevel.LEVEL_4) {
-            return;
-        }
+    /** Skips the nodes of older releases, which would take the frame for a histogram. */
+    public void reportLead(ConsensusNode consensus, Collection<ClusterView.Node> nodes) {
         consensus.findLeadingLogMillis().ifPresent(timeMillis -> {
             ByteWriter report = new ByteWriter();
             report.writeVarLong(timeMillis);
             nodes.stream()
+                    .filter(node -> node.supportsLevel(FeatureLevel.LEVEL_4))
+                    .map(ClusterView.Node::id)
                     .filter(node -> node != localNode)
                     .forEach(node -> sender.sendFrame(node, report.toByteArray()));
         });

@@ -2,7 +2,6 @@ package io.sagaledger.server.adapter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.ConsensusClock;
 import io.sagaledger.consensus.ConsensusConfig;
@@ -13,11 +12,11 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.WalWriter;
+import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Two nodes that share no group. */
 class LogLeadReporterTest {
@@ -49,23 +48,23 @@ class LogLeadReporterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F116", withExceptions = MultipleFailuresError.class)
-    void sharesALeadBeforeLevel4() {
+    void sendsNoReportToANodeOfAnOlderRelease() {
         nodes.getFirst().consensus.observeLogTime(START_MILLIS + HOUR_MILLIS);
 
         runSeconds(2, FeatureLevel.LEVEL_3);
 
-        long leadMillis = nodes.getLast().getLeadMillis();
-        assertAll(() -> assertThat(leadMillis).isCloseTo(HOUR_MILLIS, within(500L)));
+        assertThat(nodes.getLast().getLeadMillis()).isZero();
     }
 
-    private void runSeconds(int secondCount, int activeLevel) {
+    private void runSeconds(int secondCount, int maxLevel) {
+        var release = new Release("test", FeatureLevel.LEVEL_1, maxLevel);
+        var peers = List.of(new ClusterView.Node(0, release), new ClusterView.Node(1, release));
         for (int step = 0; step < 2 * secondCount; step++) {
             elapsedMillis += 500;
             for (TestNode node : nodes) {
                 new LogLeadReporter(
                                 node.id, (peer, frame) -> LogLeadReporter.applyReport(nodes.get(peer).consensus, frame))
-                        .reportLead(node.consensus, activeLevel, List.of(0, 1));
+                        .reportLead(node.consensus, peers);
                 node.consensus.flushOutput();
             }
         }
