@@ -32,10 +32,6 @@ A leg on another shard is declined only after the coordinator has bound the key,
 Unbinding the key after a declined retry was rejected: the same key would answer `compensated` and then pay legs that the bank may have sent again. A retry whose first leg completes at once has no timer, so
 its other legs stay held while one of its shards is down.
 
-One case is open. A leg is declined as usual if its branch opens after the coordinator has reconciled with both of its shards, and before those two have with each other. The audit lists the loss, and
-`audit resolve` books it. Submitting `RetryLeg` for compensated legs too would add a write per leg to every declined group, and the group's answer would hide the debit.
-`GroupRecoveryTest.debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCredit` is expected to fail.
-
 ## Tests
 
 `LossTest.leavesTheKeyOfAMissingDebitUnusedWhileItsPayerCannotPay` and `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`.
@@ -47,3 +43,16 @@ A model acting as an independent tester showed that the fix covered only open lo
 refusal came before the lookup of a booked loss. From level 4, a booked leg completes whatever the other legs do. [F136](F136-retry-during-booking-compensates-paid-leg.md) is the same for a booking in progress.
 
 Test: `GroupRecoveryTest.completesABookedLegWhenAnotherLegOfTheRetryIsDeclined`.
+
+## Third attempt for groups
+
+A leg was still refused as usual if its branch opened after the coordinator had reconciled with both of its shards, and before those two had with each other. That also explains a credited leg that ended as `expired` under load
+beside a blocked shard: its lost branch was opened again, and the new leg waited for the blocked payee's shard until its deadline.
+
+From level 4, a shard stores an `OpenBranch`, and the group's later messages, while it awaits the payee's shard of a leg that it pays (`DeferredMessages`). It applies them at the resumption, when it knows the credit. A loss in
+its channels with the coordinator discards them, because the coordinator may have lost that group too and repeats the others.
+
+A group with such a leg has no outcome until the payee's shard returns, where it used to expire. Its other legs are still released at the deadline, unless the coordinator awaits that shard too. It counts against its participant's
+limit of open groups meanwhile. Submitting `RetryLeg` for compensated legs was rejected: it adds a write per leg to every declined group, and the group's answer would hide the debit.
+
+Tests: `debitsACreditedLegThatWasRetriedBeforeItsShardFoundTheCredit` and `doesNotAdoptACreditForALostRetry` in `GroupRecoveryTest`, and `CommittedGroupRecoveryTest.paysARestartedLegWhosePayeeShardReturnsLate`.

@@ -18,14 +18,38 @@ An abort is stored until all shards of the group have reported, and excludes a n
 
 The other messages that can compensate are a step's reply, which comes from the payee's shard and so follows its report, and the closing of a branch whose group was lost, whose retry pays the leg.
 
-## Cost and limits
+A suspension is confirmed only once those groups have ended. Until the upgrade is finalized, the bug remains.
 
-A suspension is confirmed only once those groups have ended. Until the upgrade is finalized, the bug remains. A group still ends partly paid if a shard has lost a leg's vote and that leg is overdue,
-or if the commit is known only from the credit of another shard's leg, and the coordinator aborts before that shard has reported it.
+Tests, in `DeferredAbortScenarioTest`: `completesGroupWhoseCommitOnlyAnUnreachableShardKnows` and `abortsUncommittedGroupOnceItsShardsHaveReported`.
 
-## Tests
+## Second attempt
 
-In `DeferredAbortScenarioTest`: `completesGroupWhoseCommitOnlyAnUnreachableShardKnows` and `abortsUncommittedGroupOnceItsShardsHaveReported`.
+Under load, one to seven groups of each run still ended partly paid. A leg that had lost its vote expired by itself, or the coordinator aborted before a payer's shard had found its leg's credit on a third shard.
+Level 4 has three more rules.
 
-The two open cases are expected to fail in `CommittedGroupRecoveryTest`: `paysAnOverdueLegWhoseVoteWasLost` and `paysEveryLegOfAGroupWhoseCommitOnlyACreditShows`. Both pass with a deadline that the group does not reach.
-No fix was tried. The first needs a leg to outlive its deadline at its timer, its replies and its verdicts until the coordinator has reported. The second needs the coordinator to wait until the group's other shards have reconciled with each other.
+| Rule | Why it is safe |
+|---|---|
+| A leg that may have voted in lost entries does not expire. It sends an `AbortRequest`, and ends by the decision. A freeze treats it alike. | That is how a leg that has voted ends. |
+| The commit lets a leg that has not voted skip to its credit. | A group commits only with every vote, and a vote follows both approvals. No further evidence counts as a commit. |
+| Before it aborts an older group, a recovered coordinator sends a `ReconciliationQuery` to each shard that pays a third one. That shard replies once it has reconciled with its payees' shards. | It only delays an abort. The reply follows the report of a credited leg in the same channel. |
+
+A leg may have voted if its id precedes the forced generation, or if another shard coordinates it and its deadline is at most 85 s after that generation: the longest timeout plus the margin between two log times.
+
+It costs two messages for each such group and payer's shard, and two lists in the checkpoint. A leg that may have voted keeps its hold while its coordinator is unavailable or waits for another shard of the group.
+
+`CommittedGroupRecoveryTest` has the single cases. `RandomGroupRecoveryTest` rolls each shard back to a random step and resumes the channels in a random order. Without these rules 38 of its 300 seeds fail, and with them none of 5,000 did.
+
+## What remains
+
+**A leg that lost its vote is refused for a reason other than its deadline.** If its reservation is lost and its payer can no longer pay, no order of events pays it without an overdraft or a breach of the payer's controls.
+The other refusals are a bank that declines what it had approved, a payee that is closed or suspended since, and a shard without capacity. They apply only when the leg starts again or before its deadline, and until its shard has learned the commit.
+They were left in force, because ignoring one pays a leg after its bank's decline or a confirmed restriction, or exceeds the shard's memory plan.
+
+**The only trace of the commit is the credit of a wholly lost leg, and the coordinator has an earlier generation.** The group can then be the retry of one that this generation lost, and the credit that of the first attempt
+([F141](F141-adopted-leg-commits-retry.md)). The coordinator never knew that attempt. The payer's shard has lost the leg's record, and a credit has its leg's key hash, which both attempts share, but no group id.
+
+- Counting the credit as proof was tried. `paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows` then passes, and four cases of `AwaitedGroupTest` pay a retry that its bank declines.
+- Comparing the credit's time with the group's start is no proof. They come from two log times that may differ by more than a group's timeout, and a delayed credit of the first attempt can follow the retry's start.
+- A group id in each leg's credit entry would decide it. That changes the entry's format, its archive and the reconciliation's report, and was not built.
+
+That test is expected to fail. In both cases the group says `lost_in_recovery`, and each leg's state is right.

@@ -5,73 +5,156 @@ import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ParticipantControls;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** A committed group passes its deadline during a forced recovery. Shard 0 coordinates it, and its second leg is from shard 1 to shard 2. */
 class CommittedGroupRecoveryTest {
     private static final long[] LEGS = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[2], 10};
+    private static final long DOWNTIME_MILLIS = 3_600_000;
 
     private final GroupFixture fixture = new GroupFixture();
     private final TestCluster cluster = fixture.cluster;
 
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysAnOverdueLegWhoseVoteWasLost() {
         TransferId id = fixture.startGroup("key", LEGS);
         fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
         Runnable payerRollback = cluster.prepareRollback(1);
         fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
-        forceRecovery(1, payerRollback);
+        fixture.forceRecovery(1, payerRollback);
 
-        resumeChannels(0, 1);
-        resumeChannels(1, 2);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
 
         assertAllLegsPaid(id);
     }
 
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysEveryLegOfAGroupWhoseCommitOnlyACreditShows() {
         TransferId id = fixture.startGroup("key", LEGS);
         Runnable coordinatorRollback = cluster.prepareRollback(0);
         fixture.deliverUntil(() -> cluster.getOwner(1).machine.getStatistics().held() == 1);
         Runnable payerRollback = cluster.prepareRollback(1);
         assertThat(fixture.awaitOutcome(id).reason()).isNull();
-        forceRecovery(0, coordinatorRollback);
-        forceRecovery(1, payerRollback);
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
 
-        resumeChannels(0, 1);
-        resumeChannels(0, 2);
-        resumeChannels(1, 2);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(1, 2);
 
         assertAllLegsPaid(id);
     }
 
-    private void forceRecovery(int shard, Runnable rollback) {
-        rollback.run();
-        for (int peer : List.of((shard + 1) % PAYERS.length, (shard + 2) % PAYERS.length)) {
-            cluster.applyEntry(
-                    shard, replica -> replica.machine.getChannelReconciler().awaitPeer(peer, cluster.getEpoch()));
-        }
-    }
+    /** Shard 1 loses its branch, and shard 2 stays unavailable beyond the new deadline of the leg. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysARestartedLegWhosePayeeShardReturnsLate(boolean isCredited) {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(
+                () -> cluster.getAccount(PAYEES[isCredited ? 2 : 0]).balance() > 0);
 
-    private void resumeChannels(int firstShard, int secondShard) {
-        cluster.reconcileShards(firstShard, secondShard);
-        cluster.applyEntry(
-                firstShard, replica -> replica.machine.getChannelReconciler().applyResumption(secondShard));
-        cluster.applyEntry(
-                secondShard, replica -> replica.machine.getChannelReconciler().applyResumption(firstShard));
+        fixture.forceRecovery(1, payerRollback);
+        cluster.advanceTime(DOWNTIME_MILLIS);
+        fixture.resumeChannels(0, 1);
+        fixture.deliverMessagesBetween(0, 1);
+        cluster.advanceTime(2 * DOWNTIME_MILLIS);
         cluster.expireSagas();
+        fixture.resumeChannels(1, 2);
+
+        assertAllLegsPaid(id);
     }
 
-    private void assertAllLegsPaid(TransferId id) {
+    @Test
+    void notifiesThePayeeOfALegThatLostItsApprovalRequest() {
+        cluster.changeSettings(new PutParticipant(
+                "shop",
+                Patch.ofAbsent(),
+                Patch.ofAbsent(),
+                "secret",
+                Patch.of("https://shop.example/credits"),
+                ParticipantControls.Change.NONE));
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        cluster.deliverAllMessages();
+        approveCalls(0);
+        approveCalls(1);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        assertAllLegsPaid(id);
+        assertThat(cluster.getOwner(1).machine.listEndpointCalls())
+                .singleElement()
+                .matches(call -> ((ApprovalTask) call).isNotice());
+    }
+
+    /** Shard 1 has no loss with shard 2, whose answer to the resolution of the payee follows the commit. */
+    @Test
+    void ignoresTheReplyToASkippedStep() {
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(1, 2);
+        fixture.resumeChannels(0, 1);
+
+        assertAllLegsPaid(id);
+    }
+
+    /** The coordinator has aborted the retry of a lost group on the same evidence. */
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows() {
+        cluster.prepareRollback(0).run();
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
         fixture.awaitOutcome(id);
+
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.resumeChannels(1, 2);
+
         fixture.assertNothingOpen();
         List<Long> balances = fixture.listBalances(PAYEES);
         assertAll(() -> assertThat(balances).containsExactly(20L, 0L, 10L));
+    }
+
+    private void approveCalls(int shard) {
+        for (var call : cluster.getOwner(shard).machine.listEndpointCalls()) {
+            var task = (ApprovalTask) call;
+            var _ = cluster.startRequest(
+                    Principal.OPERATOR, new SubmitVerdict(task.id(), task.role(), true, cluster.getEpoch(), null));
+        }
+    }
+
+    private void assertAllLegsPaid(TransferId id) {
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
     }
 }

@@ -98,6 +98,45 @@ final class GroupFixture {
         }
     }
 
+    /** Delivers the messages of two shards to each other, as if their other channels were suspended. */
+    void deliverMessagesBetween(int firstShard, int secondShard) {
+        for (int round = 0; round < 10; round++) {
+            deliverFirstMessage(firstShard, secondShard);
+            deliverFirstMessage(secondShard, firstShard);
+        }
+    }
+
+    void deliverFirstMessage(int source, int destination) {
+        var outbox = cluster.getOwner(source).outbox;
+        outbox.stream()
+                .filter(message -> message.destination() == destination)
+                .findFirst()
+                .ifPresent(message -> {
+                    outbox.remove(message);
+                    outbox.addFirst(message);
+                    cluster.deliverMessage(source);
+                });
+    }
+
+    /** Runs the {@code rollback} of {@code shard}, which then awaits the other account shards. */
+    void forceRecovery(int shard, Runnable rollback) {
+        rollback.run();
+        for (int peer : List.of((shard + 1) % PAYERS.length, (shard + 2) % PAYERS.length)) {
+            cluster.applyEntry(
+                    shard, replica -> replica.machine.getChannelReconciler().awaitPeer(peer, cluster.getEpoch()));
+        }
+    }
+
+    /** Reconciles two shards, ends their waits for each other, and fires all timers. */
+    void resumeChannels(int firstShard, int secondShard) {
+        cluster.reconcileShards(firstShard, secondShard);
+        cluster.applyEntry(
+                firstShard, replica -> replica.machine.getChannelReconciler().applyResumption(secondShard));
+        cluster.applyEntry(
+                secondShard, replica -> replica.machine.getChannelReconciler().applyResumption(firstShard));
+        cluster.expireSagas();
+    }
+
     void assertNothingOpen() {
         cluster.deliverAllMessages();
         for (int shard = 0; shard < TestCluster.SHARDING.shardCount(); shard++) {

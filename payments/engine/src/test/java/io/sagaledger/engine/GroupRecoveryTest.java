@@ -3,7 +3,6 @@ package io.sagaledger.engine;
 import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -30,8 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Rolls back shard 0, which coordinates, or shard 1, at each point of a group's life. */
 class GroupRecoveryTest {
@@ -262,22 +259,48 @@ class GroupRecoveryTest {
 
     /** The coordinator cannot tell that shard 1 has yet to find the credit on shard 2. */
     @Test
-    @ExpectedToFail(value = "F79", withExceptions = MultipleFailuresError.class)
-    void debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCredit() {
+    void debitsACreditedLegThatWasRetriedBeforeItsShardFoundTheCredit() {
         Runnable coordinatorRollback = cluster.prepareRollback(0);
         Runnable payerRollback = cluster.prepareRollback(1);
         fixture.runGroup("key", REMOTE_LEGS);
-        coordinatorRollback.run();
-        recoverCluster(payerRollback);
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
         cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
-        postGroup(REMOTE_LEGS);
-        cluster.reconcileShards(1, 2);
+
+        fixture.startGroup("key", REMOTE_LEGS);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(1, 2);
+        assertThat(postGroup(REMOTE_LEGS).missingLegIndexes()).containsExactly(1);
         cluster.submitRequest(new Deposit(PAYERS[1], "deposit", 995));
 
-        postGroup(REMOTE_LEGS);
+        assertThat(postGroup(REMOTE_LEGS).status().state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+    }
 
-        long balance = cluster.getAccount(PAYERS[1]).balance();
-        assertAll(() -> assertThat(balance).isEqualTo(990));
+    /** The first retry is lost too, while shard 1 defers its branch. */
+    @Test
+    void doesNotAdoptACreditForALostRetry() {
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.runGroup("key", REMOTE_LEGS);
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(0, 1);
+        Runnable retryRollback = cluster.prepareRollback(0);
+        fixture.startGroup("key", REMOTE_LEGS);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.forceRecovery(0, retryRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.resumeChannels(1, 2);
+
+        fixture.runGroup("key", REMOTE_LEGS);
+
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
     }
 
     @Test
@@ -354,7 +377,7 @@ class GroupRecoveryTest {
         for (String step : steps.split(" ", -1)) {
             switch (step) {
                 case "retry" -> id = fixture.startGroup("key", terms);
-                case "deliver" -> deliverMessagesBetween(0, 1);
+                case "deliver" -> fixture.deliverMessagesBetween(0, 1);
                 default -> cluster.reconcileShards(step.charAt(0) - '0', step.charAt(1) - '0');
             }
         }
@@ -408,25 +431,6 @@ class GroupRecoveryTest {
         fixture.runGroup("key", terms);
 
         assertThat(fixture.listBalances(PAYERS)).containsExactly(960L, 980L, 1_000L);
-    }
-
-    private void deliverMessagesBetween(int firstShard, int secondShard) {
-        for (int round = 0; round < 10; round++) {
-            deliverFirstMessage(firstShard, secondShard);
-            deliverFirstMessage(secondShard, firstShard);
-        }
-    }
-
-    private void deliverFirstMessage(int source, int destination) {
-        var outbox = cluster.getOwner(source).outbox;
-        outbox.stream()
-                .filter(message -> message.destination() == destination)
-                .findFirst()
-                .ifPresent(message -> {
-                    outbox.remove(message);
-                    outbox.addFirst(message);
-                    cluster.deliverMessage(source);
-                });
     }
 
     @Test

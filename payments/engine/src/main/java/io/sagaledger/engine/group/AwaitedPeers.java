@@ -3,19 +3,30 @@ package io.sagaledger.engine.group;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.TransferId;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The account shards that have not reported since this shard's forced recovery, and the aborts that wait for them. It is empty before level 4. */
+/** The account shards that have not reported since this shard's forced recovery, and the aborts and messages that wait for them. It is empty before level 4. */
 public final class AwaitedPeers {
     private final MachineContext context;
     private final BitSet peers = new BitSet();
     private final Map<Long, Reason> sagaAbortsBySequence = new TreeMap<>();
     private final Map<Long, OpenGroup.Outcome> groupAbortsBySequence = new TreeMap<>();
+
+    /** By group, the shards that have not answered its {@link GroupMessage.ReconciliationQuery}. */
+    private final Map<Long, BitSet> queriedShardsBySequence = new TreeMap<>();
+
+    /** In the order of arrival. */
+    private final Map<TransferId, List<GroupMessage>> messagesByGroupId = new LinkedHashMap<>();
+
     private long generation;
 
     public AwaitedPeers(MachineContext context) {
@@ -47,7 +58,6 @@ public final class AwaitedPeers {
         abortApplier.run();
         if (peers.isEmpty()) {
             sagaAbortsBySequence.clear();
-            groupAbortsBySequence.clear();
         }
     }
 
@@ -71,6 +81,55 @@ public final class AwaitedPeers {
         return groupAbortsBySequence.get(id.sequence());
     }
 
+    public void addQuery(TransferId groupId, int shard) {
+        queriedShardsBySequence
+                .computeIfAbsent(groupId.sequence(), _ -> new BitSet())
+                .set(shard);
+        context.getStateHash().add(groupId.sequence(), shard);
+    }
+
+    public void removeQuery(TransferId groupId, int shard) {
+        BitSet shards = queriedShardsBySequence.get(groupId.sequence());
+        if (shards != null) {
+            shards.clear(shard);
+        }
+    }
+
+    public boolean containsQuery(TransferId groupId, int shard) {
+        BitSet shards = queriedShardsBySequence.get(groupId.sequence());
+        return shards != null && shards.get(shard);
+    }
+
+    /** Removes the abort and the queries of the decided group with {@code id}. */
+    public void removeGroup(TransferId id) {
+        groupAbortsBySequence.remove(id.sequence());
+        queriedShardsBySequence.remove(id.sequence());
+    }
+
+    public void deferMessage(GroupMessage message) {
+        messagesByGroupId
+                .computeIfAbsent(message.groupId(), _ -> new ArrayList<>())
+                .add(message);
+        context.getStateHash()
+                .add(message.groupId().sequence(), message.groupId().shard());
+    }
+
+    public boolean containsMessages(TransferId groupId) {
+        return !messagesByGroupId.isEmpty() && messagesByGroupId.containsKey(groupId);
+    }
+
+    /** Removes all deferred messages, and returns one list for each group. */
+    public List<List<GroupMessage>> removeMessages() {
+        List<List<GroupMessage>> messageLists = List.copyOf(messagesByGroupId.values());
+        messagesByGroupId.clear();
+        return messageLists;
+    }
+
+    /** Treats the deferred messages of {@code coordinatorShard} as a reset of the channels treats the unapplied ones. */
+    public void discardMessages(int coordinatorShard) {
+        messagesByGroupId.keySet().removeIf(id -> id.shard() == coordinatorShard);
+    }
+
     public void writeTo(ByteWriter writer) {
         if (!context.getRules().defersAborts()) {
             return;
@@ -85,6 +144,12 @@ public final class AwaitedPeers {
             target.writeVarLong(abort.getKey());
             abort.getValue().writeTo(target);
         });
+        writer.writeList(queriedShardsBySequence.entrySet(), (query, target) -> {
+            target.writeVarLong(query.getKey());
+            target.writeBytes(query.getValue().toByteArray());
+        });
+        writer.writeList(
+                messagesByGroupId.values(), (messages, target) -> target.writeList(messages, GroupMessage::writeTo));
     }
 
     public void restore(ByteReader reader) {
@@ -97,5 +162,9 @@ public final class AwaitedPeers {
                 .forEach(abort -> sagaAbortsBySequence.put(abort.getKey(), abort.getValue()));
         reader.readList(source -> Map.entry(source.readVarLong(), OpenGroup.Outcome.readFrom(source)))
                 .forEach(abort -> groupAbortsBySequence.put(abort.getKey(), abort.getValue()));
+        reader.readList(source -> Map.entry(source.readVarLong(), BitSet.valueOf(source.readBytes())))
+                .forEach(query -> queriedShardsBySequence.put(query.getKey(), query.getValue()));
+        reader.readList(source -> source.readList(message -> GroupMessage.readBody(message.readByte(), message)))
+                .forEach(messages -> messagesByGroupId.put(messages.getFirst().groupId(), new ArrayList<>(messages)));
     }
 }

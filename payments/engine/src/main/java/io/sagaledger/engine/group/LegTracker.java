@@ -1,17 +1,22 @@
 package io.sagaledger.engine.group;
 
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Effect;
 import java.util.List;
 import java.util.Objects;
 
 /** Records in the branches what the sagas of legs do, and reports it to their coordinators. */
-public record LegTracker(MachineContext context, GroupTable table, GroupOutbox outbox) {
+public record LegTracker(MachineContext context, GroupTable table, GroupOutbox outbox, AwaitedPeers awaitedPeers) {
     /** The key on which reads wait for branches to apply their movements. Sagas and settings use keys far from it. */
     public static final long MOVEMENTS_WAIT_KEY = Long.MAX_VALUE;
 
@@ -31,6 +36,25 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
     public boolean isCommitted(TransferRecord leg) {
         Branch branch = table.findBranch(getMembership(leg).groupId());
         return branch != null && branch.committed();
+    }
+
+    /** Returns whether {@code saga} is a leg that can have voted in entries which a forced recovery has lost. Only its coordinator may then expire it. */
+    public boolean mayHaveVoted(Saga saga) {
+        long generation = awaitedPeers.getGeneration();
+        if (generation == 0 || !saga.getDefinition().isLeg()) {
+            return false;
+        }
+        // A lost branch starts its legs again with new ids, so only the deadline shows that its group is older.
+        return saga.getSequence() <= generation * MachineState.SEQUENCES_PER_MILLISECOND
+                || (getMembership(saga).groupId().shard() != context.getShard()
+                        && saga.getDeadlineMillis()
+                                <= generation + CreateTransfer.MAX_TIMEOUT_MILLIS + CreditWindow.TIME_MARGIN_MILLIS);
+    }
+
+    /** Asks the coordinator of the overdue {@code leg} to abort its group. */
+    public void requestExpiry(TransferRecord leg) {
+        GroupMembership group = getMembership(leg);
+        outbox.sendToCoordinator(new GroupMessage.AbortRequest(group.groupId(), group.legIndex(), Reason.EXPIRED));
     }
 
     /** Does nothing in a leg's first commit, after which its branch is stored and reported whole. */

@@ -261,8 +261,8 @@ final class AccountOperations {
         if (context.getRules().endsApprovalsInSlotOrder()) {
             var aborts = new DeferredAborts(state);
             state.sagas.forEachApprovingSaga(account, saga -> {
-                // A leg that awaits its peers ends by its coordinator's decision, like one that has voted.
-                if (!saga.getDefinition().isLeg() || !aborts.isAwaitingPeers(saga)) {
+                // A leg that may have voted ends by its coordinator's decision.
+                if (!state.legs.mayHaveVoted(saga)) {
                     aborts.abortSaga(engine, saga, reason);
                 }
             });

@@ -13,10 +13,12 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -186,6 +188,10 @@ final class GroupBranches {
                 }
             } else if (voted) {
                 engine.continueSaga(saga, StepResult.Progress.DONE);
+            } else if (saga.isBeforePivot() && state.context.getRules().defersAborts()) {
+                // The commit proves a lost vote, and so both approvals. A payee's endpoint expects its notice.
+                saga.markApprovalRequested(ApprovalRole.PAYEE);
+                engine.skipToStep(saga, Step.Name.CREDIT);
             }
         }
     }
@@ -221,6 +227,12 @@ final class GroupBranches {
                         branch.getGroupId(),
                         side.leg().index(),
                         payer.getStatus() == AccountStatus.CLOSED ? Reason.PAYER_CLOSED : Reason.PAYER_FROZEN));
+            }
+            Saga saga = side.status() == null
+                    ? null
+                    : state.sagas.findById(side.status().id());
+            if (saga != null && saga.isBeforePivot() && state.context.getTimeMillis() >= saga.getDeadlineMillis()) {
+                state.legs.requestExpiry(saga);
             }
         }
         new SuspensionBarrier(state).onBranchOpened(branch);

@@ -112,10 +112,12 @@ final class GroupCoordinator {
 
     /** Decides the groups whose lost commit a peer has reported, or whose outcome has waited for that peer. */
     void resumeGroups() {
-        for (OpenGroup group : state.groups.listGroups()) {
-            if (group.outcome() == null) {
-                endGroupIfComplete(decideGroup(group, findOutcome(group, group, List.of())));
-            }
+        state.groups.listGroups().forEach(this::resumeGroup);
+    }
+
+    private void resumeGroup(OpenGroup group) {
+        if (group.outcome() == null) {
+            endGroupIfComplete(decideGroup(group, findOutcome(group, group, List.of())));
         }
     }
 
@@ -164,7 +166,18 @@ final class GroupCoordinator {
     void applyAbortRequest(GroupMessage.AbortRequest request) {
         OpenGroup group = state.groups.findGroup(request.groupId());
         if (group != null && group.outcome() == null) {
-            decideGroup(group, new OpenGroup.Outcome(request.reason(), request.legIndex()));
+            int legIndex = request.reason() == Reason.EXPIRED
+                    ? findFirstUnreadyLeg(group, group, request.legIndex())
+                    : request.legIndex();
+            decideGroup(group, new OpenGroup.Outcome(request.reason(), legIndex));
+        }
+    }
+
+    void applyReconciliationReply(int sourceShard, GroupMessage.ReconciliationReply reply) {
+        OpenGroup group = state.groups.findGroup(reply.groupId());
+        if (group != null && reply.generation() == state.awaitedPeers.getGeneration()) {
+            state.awaitedPeers.removeQuery(group.id(), sourceShard);
+            resumeGroup(group);
         }
     }
 
@@ -174,6 +187,7 @@ final class GroupCoordinator {
         if (outcome == null) {
             return undecided;
         }
+        state.awaitedPeers.removeGroup(undecided.id());
         OpenGroup group = undecided.withOutcome(outcome);
         state.groups.putGroup(group);
         var decision = new GroupMessage.Decision(group.id(), outcome.getLegReason());
@@ -219,6 +233,9 @@ final class GroupCoordinator {
                 }
                 state.groups.putGroup(group);
                 openBranch(group, peerShard);
+                if (state.awaitedPeers.containsQuery(group.id(), peerShard)) {
+                    new DeferredAborts(state).sendQuery(group, peerShard);
+                }
                 if (group.outcome() != null) {
                     state.groupOutbox.sendMessage(
                             peerShard,

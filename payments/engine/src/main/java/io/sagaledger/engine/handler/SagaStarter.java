@@ -250,7 +250,9 @@ final class SagaStarter {
                                 instanceof ApplyResult.Ready(Response.Problem _))) {
             return Reason.LOST_IN_RECOVERY;
         }
-        return !leg.getState().isTerminal() && state.context.getTimeMillis() >= leg.getDeadlineMillis()
+        return !leg.getState().isTerminal()
+                        && state.context.getTimeMillis() >= leg.getDeadlineMillis()
+                        && !state.legs.mayHaveVoted(leg)
                 ? Reason.EXPIRED
                 : null;
     }

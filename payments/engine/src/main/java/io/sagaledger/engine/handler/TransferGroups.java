@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.group.GroupOutbox;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.reconciliation.DeferredMessages;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -25,6 +26,7 @@ public final class TransferGroups {
     private final GroupCoordinator coordinator;
     private final GroupBranches branches;
     private final SuspensionBarrier suspensions;
+    private final DeferredMessages deferredMessages;
 
     TransferGroups(MachineState state, KeyLookup keys, GroupCoordinator coordinator, GroupBranches branches) {
         this.state = state;
@@ -33,6 +35,7 @@ public final class TransferGroups {
         this.coordinator = coordinator;
         this.branches = branches;
         suspensions = new SuspensionBarrier(state);
+        deferredMessages = new DeferredMessages(state);
     }
 
     ApplyResult startGroup(Caller caller, CreateTransferGroup request) {
@@ -84,12 +87,18 @@ public final class TransferGroups {
     }
 
     public void applyMessage(int sourceShard, GroupMessage message) {
+        if (deferredMessages.tryDeferMessage(message)) {
+            return;
+        }
         switch (message) {
             case GroupMessage.OpenBranch request -> branches.openBranch(request);
             case GroupMessage.BranchReport report -> coordinator.applyReport(sourceShard, report);
             case GroupMessage.AbortRequest request -> coordinator.applyAbortRequest(request);
             case GroupMessage.Decision decision -> branches.applyDecision(decision);
             case GroupMessage.CloseBranch(TransferId groupId) -> branches.closeBranch(groupId);
+            case GroupMessage.ReconciliationQuery(TransferId groupId, long generation) ->
+                outbox.sendToCoordinator(new GroupMessage.ReconciliationReply(groupId, generation));
+            case GroupMessage.ReconciliationReply reply -> coordinator.applyReconciliationReply(sourceShard, reply);
         }
     }
 
@@ -108,8 +117,11 @@ public final class TransferGroups {
         applyLocalMessages();
     }
 
-    /** See {@link GroupCoordinator#resumeGroups}. */
+    /** Applies the messages and decides the groups that have waited for a peer. */
     public void resumeGroups() {
+        deferredMessages
+                .removeMessages()
+                .forEach(message -> applyMessage(message.groupId().shard(), message));
         applyLocalMessages();
         coordinator.resumeGroups();
         applyLocalMessages();

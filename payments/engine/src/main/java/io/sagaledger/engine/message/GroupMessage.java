@@ -21,6 +21,8 @@ public sealed interface GroupMessage extends Message.ForGroup {
     int ABORT_REQUEST = 42;
     int DECISION = 43;
     int CLOSE_BRANCH = 44;
+    int RECONCILIATION_QUERY = 45;
+    int RECONCILIATION_REPLY = 46;
 
     TransferId groupId();
 
@@ -51,6 +53,12 @@ public sealed interface GroupMessage extends Message.ForGroup {
 
     /** Removes the branch, because every leg has ended or the coordinator does not know the group. */
     record CloseBranch(TransferId groupId) implements GroupMessage {}
+
+    /** Asks a payer's shard to reply once it has reconciled with the payees' shards of its legs. {@code generation} is the coordinator's. */
+    record ReconciliationQuery(TransferId groupId, long generation) implements GroupMessage {}
+
+    /** Answers the query with {@code generation}. It follows the report of each leg whose credit has survived. */
+    record ReconciliationReply(TransferId groupId, long generation) implements GroupMessage {}
 
     /** The state {@code HELD} is the leg's vote to commit. */
     record LegStatus(
@@ -122,6 +130,14 @@ public sealed interface GroupMessage extends Message.ForGroup {
                 writer.writeNullableCode(decision.abortReason);
             }
             case CloseBranch _ -> writeHeader(CLOSE_BRANCH, writer);
+            case ReconciliationQuery query -> {
+                writeHeader(RECONCILIATION_QUERY, writer);
+                writer.writeVarLong(query.generation);
+            }
+            case ReconciliationReply reply -> {
+                writeHeader(RECONCILIATION_REPLY, writer);
+                writer.writeVarLong(reply.generation);
+            }
         }
     }
 
@@ -145,6 +161,8 @@ public sealed interface GroupMessage extends Message.ForGroup {
                 new AbortRequest(TransferId.readFrom(reader), reader.readVarInt(), reader.readCode(Reason.CODES));
             case DECISION -> new Decision(TransferId.readFrom(reader), reader.readNullableCode(Reason.CODES));
             case CLOSE_BRANCH -> new CloseBranch(TransferId.readFrom(reader));
+            case RECONCILIATION_QUERY -> new ReconciliationQuery(TransferId.readFrom(reader), reader.readVarLong());
+            case RECONCILIATION_REPLY -> new ReconciliationReply(TransferId.readFrom(reader), reader.readVarLong());
             default -> throw new MalformedDataException("unknown message tag=" + typeCode);
         };
     }

@@ -2,6 +2,7 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.group.Branch;
 import io.sagaledger.engine.group.OpenGroup;
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -9,6 +10,7 @@ import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,28 @@ public record DeferredAborts(MachineState state) {
         }
     }
 
+    /** Queries the resumed {@code peerShard} for each older group of which it pays a leg to a third shard, whose credit can be the only proof of the commit. */
+    void sendQueries(int peerShard) {
+        Sharding sharding = state.context.getSharding();
+        for (OpenGroup group : state.groups.listGroups()) {
+            if (group.outcome() == null
+                    && getUnreconciled().precedesGeneration(group.id())
+                    && group.legs().stream()
+                            .filter(leg -> sharding.getShard(leg.payer()) == peerShard)
+                            .map(leg -> sharding.getShard(leg.payee()))
+                            .anyMatch(shard -> shard != peerShard && shard != state.context.getShard())) {
+                sendQuery(group, peerShard);
+            }
+        }
+    }
+
+    /** Defers the abort of {@code group} until {@code peerShard} has replied. */
+    public void sendQuery(OpenGroup group, int peerShard) {
+        state.awaitedPeers.addQuery(group.id(), peerShard);
+        state.groupOutbox.sendMessage(
+                peerShard, new GroupMessage.ReconciliationQuery(group.id(), state.awaitedPeers.getGeneration()));
+    }
+
     /** Returns the outcome that the undecided {@code group} gets now in place of {@code proposed}, or null if it stays undecided. */
     public OpenGroup.@Nullable Outcome selectOutcome(OpenGroup group, OpenGroup.@Nullable Outcome proposed) {
         if (!getUnreconciled().precedesGeneration(group.id())) {
@@ -59,7 +83,8 @@ public record DeferredAborts(MachineState state) {
         }
         if (outcome == null
                 || OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
-                        .noneMatch(state.awaitedPeers::containsPeer)) {
+                        .noneMatch(shard -> state.awaitedPeers.containsPeer(shard)
+                                || state.awaitedPeers.containsQuery(group.id(), shard))) {
             return outcome;
         }
         state.awaitedPeers.deferGroupAbort(group.id(), outcome);

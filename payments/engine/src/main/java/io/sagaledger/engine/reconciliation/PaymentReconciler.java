@@ -201,6 +201,8 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (context.getRules().recordsUnconfirmedLegs() && !state.losses.isReconciling(peerShard)) {
             new UnconfirmedLegs(state).recordLegs(peerShard);
         }
+        // The peer may have lost their groups, and a branch that opened from now on would have no record.
+        state.awaitedPeers.discardMessages(peerShard);
         state.losses.setReconciling(peerShard, true);
         if (context.getRules().repairsLosses()) {
             recordVanishedCredits(peerShard, report);
@@ -294,7 +296,9 @@ public final class PaymentReconciler implements ChannelReconciler {
     public void applyResumption(int peerShard) {
         if (isAwaited(peerShard)) {
             state.awaitedPeers.removePeer(peerShard, () -> {
-                new DeferredAborts(state).resumeSagas(engine);
+                var aborts = new DeferredAborts(state);
+                aborts.sendQueries(peerShard);
+                aborts.resumeSagas(engine);
                 groups.groupResumer().run();
             });
         }

@@ -94,16 +94,16 @@ public final class SagaEngine {
         finishSaga(saga, TransferState.COMPENSATED);
     }
 
-    /** Compensates {@code saga} if it has reached its deadline, which its timer can trail, and returns whether it did. */
+    /** Returns whether {@code saga} has reached its deadline, which its timer can trail, and then compensates it unless its coordinator must decide. */
     public boolean expireIfOverdue(Saga saga) {
         boolean overdue = saga.isBeforePivot() && context.getTimeMillis() >= saga.getDeadlineMillis();
-        if (overdue) {
+        if (overdue && !stepContext.legs().mayHaveVoted(saga)) {
             compensateSaga(saga, Reason.EXPIRED);
         }
         return overdue;
     }
 
-    /** Stops the timer of each overdue saga that satisfies {@code isDeferred}, and compensates the others. */
+    /** Stops the timer of each overdue saga that satisfies {@code isDeferred}, and expires the others. */
     public void expireOverdueSagas(int maxCount, Predicate<Saga> isDeferred) {
         for (int count = 0; count < maxCount; count++) {
             Saga saga = sagas.findOverdue();
@@ -112,6 +112,9 @@ public final class SagaEngine {
             }
             if (isDeferred.test(saga)) {
                 sagas.setTimer(saga, SagaTable.STOPPED_TIMER_MILLIS);
+            } else if (stepContext.legs().mayHaveVoted(saga)) {
+                sagas.setTimer(saga, SagaTable.STOPPED_TIMER_MILLIS);
+                stepContext.legs().requestExpiry(saga);
             } else {
                 compensateSaga(saga, Reason.EXPIRED);
             }
@@ -171,7 +174,7 @@ public final class SagaEngine {
         return null;
     }
 
-    /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way. */
+    /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way, unless that resolves the payee of a leg. */
     public void skipToStep(Saga saga, Step.Name name) {
         for (int index = saga.getDefinition().getStepIndex(name);
                 saga.getStepIndex() < index;
@@ -186,8 +189,14 @@ public final class SagaEngine {
         if (saga == null || saga.getSequence() != reply.getSequence()) {
             checkSagaCanEndWithout(reply);
         } else if (saga.getCurrentStep().name() != reply.getStep()) {
-            throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
-                    .formatted(reply, saga.getCurrentStep().name(), saga.getId().toApiString()));
+            // The commit lets a leg that has lost its vote skip the resolution of its payee.
+            if (!saga.getDefinition().isLeg() || reply.getStep() != Step.Name.RESOLVE_PAYEE) {
+                throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
+                        .formatted(
+                                reply,
+                                saga.getCurrentStep().name(),
+                                saga.getId().toApiString()));
+            }
         } else if (!expireIfOverdue(saga)) {
             StepResult result = countReply(saga, sourceShard, reply);
             if (result == StepResult.Progress.WAITING) {

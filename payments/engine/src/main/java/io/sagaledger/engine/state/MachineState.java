@@ -114,14 +114,14 @@ public final class MachineState {
         allowance = new IssuanceAllowance(context);
         groups = new GroupTable(context);
         groupOutbox = new GroupOutbox(context);
-        legs = new LegTracker(context, groups, groupOutbox);
+        awaitedPeers = new AwaitedPeers(context);
+        legs = new LegTracker(context, groups, groupOutbox, awaitedPeers);
         collectedFees = new CollectedFees(context);
         capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, notices);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups);
         quotaPools = new QuotaPools(context, settings);
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
-        awaitedPeers = new AwaitedPeers(context);
         peerLead = new PeerLead(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
