@@ -70,7 +70,15 @@ public record ArchiveReencryption(String url, Path keyFile) {
                 return false;
             }
         }
-        return archive.reencryptObject(object);
+        try {
+            return archive.reencryptObject(object);
+        } catch (IOException error) {
+            // Nodes replace a damaged segment under another name, and leave the object.
+            if (HistoryKeys.isDiscardedSegment(archive, object.key())) {
+                return false;
+            }
+            throw error;
+        }
     }
 
     /** The listing of a whole store omits the directories that this user cannot list, which must all be foreign. */
@@ -163,7 +171,8 @@ public record ArchiveReencryption(String url, Path keyFile) {
                                     page,
                                     object -> HistoryKeys.isObjectKey(object.key())
                                             && !former.hasWriteKey(object.key())
-                                            && !hasObject(archive, object.key()))
+                                            && !hasObject(archive, object.key())
+                                            && !HistoryKeys.isDiscardedSegment(former, object.key()))
                             > 0) {
                         return true;
                     }
