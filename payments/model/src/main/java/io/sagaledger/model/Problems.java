@@ -1,6 +1,7 @@
 package io.sagaledger.model;
 
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
 
 /** Creates the refusals that several operations share. */
 public final class Problems {
@@ -10,6 +11,9 @@ public final class Problems {
 
     public static final Response.Problem NOT_PAYEE = new Response.Problem(
             ErrorCode.FORBIDDEN, "only the payee's participant may accept, reject or refund a transfer");
+
+    public static final Response.Problem SHARD_OVERLOADED =
+            new Response.Problem(ErrorCode.OVERLOADED, Refusal.SHARD_OVERLOADED.detail());
 
     private Problems() {}
 

@@ -38,8 +38,7 @@ public final class WriteForwarder {
     /** Far above the time that a commit takes on a healthy network. */
     private static final long MAX_COMMIT_MILLIS = 1_000;
 
-    static final Reply OVERLOADED =
-            Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
+    static final Reply OVERLOADED = new Reply.Refused(Refusal.SHARD_OVERLOADED);
 
     private static final Reply DESTINATION_BLOCKED = Reply.createRefusal(
             Refusal.Kind.NO_QUORUM, "Another shard that the request needs cannot commit. The request had no effect.");

@@ -88,10 +88,10 @@ public final class ChannelSender {
         onPosition(getLocalNode(destination), new ReceiverPosition(destination, resumeSequence, resumeSequence, true));
     }
 
-    /** Returns whether {@code destination} keeps up well enough for a new write that will send it a message. */
-    public boolean admitMessage(int destination) {
+    /** Returns whether {@code destination} keeps up well enough for a new write of {@code participantId} that will send it a message. */
+    public boolean admitMessage(int destination, int participantId) {
         return windows[destination].admitMessage(
-                getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination));
+                getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination), participantId);
     }
 
     /** Returns whether {@code destination} has left a message unconfirmed for longer than a change of its owner explains. */

@@ -1,9 +1,13 @@
 package io.sagaledger.replica.channel;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * How many unconfirmed messages a channel may have before its source refuses new writes that need it. A destination that confirms
  * steadily but too slowly is hot, and gets under a second of work, so that the other shards of its worker are hardly delayed. One that
- * confirms nothing is changing its owner, and gets as much as memory allows.
+ * confirms nothing is changing its owner, and gets as much as memory allows. A full window still admits the participants that offer
+ * little, up to half of what the destination confirms, so the backlog drains at the cost of the heavy ones.
  */
 final class ChannelWindow {
     private static final long MAX_SIZE = 1 << 16;
@@ -19,12 +23,31 @@ final class ChannelWindow {
     private int slowSampleCount;
     private int remainingHotSampleCount;
 
-    /** Returns whether a channel with {@code backlog} unconfirmed messages takes another. */
-    boolean admitMessage(long backlog) {
-        if (backlog >= size && remainingHotSampleCount > 0) {
+    /** The messages that a full window admits in the present sample, and how many of them remain. */
+    private long reserveCount;
+
+    private long freeReserveCount;
+
+    /** By participant id, the messages offered to a full window or a slow destination in the present and the previous sample. */
+    private Map<Integer, Integer> offeredCounts = new HashMap<>();
+
+    private Map<Integer, Integer> previousOfferedCounts = Map.of();
+
+    /** Returns whether a channel with {@code backlog} unconfirmed messages takes another one of {@code participantId}. */
+    boolean admitMessage(long backlog, int participantId) {
+        int offeredCount =
+                backlog >= size || slowSampleCount > 0 ? offeredCounts.merge(participantId, 1, Integer::sum) : 0;
+        if (backlog < size) {
+            return true;
+        }
+        if (remainingHotSampleCount > 0) {
             remainingHotSampleCount = HOT_SAMPLE_COUNT;
         }
-        return backlog < size;
+        if (offeredCount > freeReserveCount || previousOfferedCounts.getOrDefault(participantId, 0) > reserveCount) {
+            return false;
+        }
+        freeReserveCount--;
+        return true;
     }
 
     /** Called at each tick while the channel has unconfirmed messages, and at the first one without. */
@@ -39,6 +62,10 @@ final class ChannelWindow {
         nextSampleNanos = nowNanos + SAMPLE_NANOS;
         long confirmedCount = confirmedSequence - sampledSequence;
         sampledSequence = confirmedSequence;
+        reserveCount = confirmedCount / 2;
+        freeReserveCount = reserveCount;
+        previousOfferedCounts = offeredCounts;
+        offeredCounts = new HashMap<>();
         boolean slow = confirmedCount > 0 && backlog > Math.max(MIN_SIZE, HOT_SAMPLE_COUNT * confirmedCount);
         slowSampleCount = slow ? slowSampleCount + 1 : 0;
         remainingHotSampleCount =

@@ -7,6 +7,10 @@ import io.sagaledger.codec.Coded;
 
 /** Why the runtime, and not the state machine, ended a request. */
 public record Refusal(Kind kind, String detail) {
+    /** The shard's load is the cause, whichever participant has sent it. */
+    public static final Refusal SHARD_OVERLOADED =
+            new Refusal(Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
+
     public enum Kind implements Coded {
         /** The attempt has no effect, ever. */
         OVERLOADED(1),

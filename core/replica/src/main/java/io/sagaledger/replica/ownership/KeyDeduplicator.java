@@ -135,20 +135,22 @@ final class KeyDeduplicator {
             return refusal;
         }
         return ports.hasCapacity(forwarded, hashesInLogOrder.size() - appliedKeyCount)
-                ? checkDestination(forwarded.write())
+                ? checkDestination(forwarded)
                 : ForwardRefusal.NO_CAPACITY;
     }
 
     /** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
-    private @Nullable ForwardRefusal checkDestination(MachineRequest write) {
-        int destination = ports.getMachine().getDestinationShard(write);
+    private @Nullable ForwardRefusal checkDestination(ForwardedWrite forwarded) {
+        int destination = ports.getMachine().getDestinationShard(forwarded.write());
         if (destination < 0) {
             return null;
         }
         if (ports.sender().isBlocked(destination)) {
             return ForwardRefusal.DESTINATION_BLOCKED;
         }
-        return ports.sender().admitMessage(destination) ? null : ForwardRefusal.OVERLOADED;
+        return ports.sender().admitMessage(destination, forwarded.principal().participantId())
+                ? null
+                : ForwardRefusal.OVERLOADED;
     }
 
     private void appendWrite(ForwardedWrite forwarded, long keyHash) {

@@ -17,6 +17,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.HashMap;
@@ -33,6 +34,14 @@ public final class OperationExecutor {
 
     /** How long an operation waits in its {@link FanOutQueue}, unless it is a line of a batch that load only slows. */
     private static final long FAN_OUT_TIMEOUT_SECONDS = 10;
+
+    /** Outlasts the backlog that the start of a flood leaves at the shards. */
+    private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A retry waits for this fraction of its operation's age, which bounds the attempts at 26. */
+    private static final int RETRY_DELAY_DIVISOR = 4;
 
     private final GatewayContext gateway;
     private final PayeeLookup payeeLookup;
@@ -133,7 +142,7 @@ public final class OperationExecutor {
     }
 
     /** One admitted operation. */
-    private final class Execution implements RouteCall, Consumer<Response> {
+    private final class Execution implements RouteCall, RequestSubmitter, Consumer<Response> {
         private final RequestSubmitter client;
         private final Exchange exchange;
         private final Principal principal;
@@ -167,7 +176,35 @@ public final class OperationExecutor {
 
         @Override
         public void submitRequest(Principal submitter, Request request, Consumer<Response> callback) {
-            client.submitRequest(submitter, request, callback);
+            // A call with a restart action is repeated as a whole, and a fenced write has a shorter deadline.
+            if (restartAction != null || !request.getWorkClass().isWrite() || request instanceof FencedWrite) {
+                client.submitRequest(submitter, request, callback);
+                return;
+            }
+            client.submitRequest(submitter, request, response -> {
+                if (!tryRetryRefusal(response, () -> submitRequest(submitter, request, callback))) {
+                    callback.accept(response);
+                }
+            });
+        }
+
+        /**
+         * Schedules {@code retry} if {@code view} is a refusal for the load of all participants. Shards and workers do not know who has
+         * caused their backlog, so only the heaviest participants get those refusals at once.
+         */
+        private boolean tryRetryRefusal(View view, Runnable retry) {
+            if (!(Problems.SHARD_OVERLOADED.equals(view) || Backend.OVERLOADED.equals(view))) {
+                return false;
+            }
+            long ageNanos = System.nanoTime() - startNanos;
+            if (!queue.isBelowHeaviest() || ageNanos >= RETRY_TIMEOUT_NANOS || exchange.isClosed()) {
+                return false;
+            }
+            long delayNanos = Math.max(MIN_RETRY_DELAY_NANOS, ageNanos / RETRY_DELAY_DIVISOR);
+            var _ = backendClient
+                    .getEventLoop()
+                    .schedule(retry, Math.min(delayNanos, RETRY_TIMEOUT_NANOS - ageNanos), TimeUnit.NANOSECONDS);
+            return true;
         }
 
         @Override
@@ -178,7 +215,7 @@ public final class OperationExecutor {
                         .size();
                 runFanOut(shardCount, () -> client.submitRequest(principal, request, this));
             } else {
-                payeeLookup.submitRequest(client, principal, request, this);
+                payeeLookup.submitRequest(this, principal, request, this);
             }
         }
 
@@ -229,12 +266,12 @@ public final class OperationExecutor {
             this.restartAction = restartAction;
         }
 
-        private boolean tryRestart() {
+        private boolean tryRestart(View view) {
             if (restartAction == null) {
                 return false;
             }
             if (restarted) {
-                return client.tryScheduleRetry(restartAction);
+                return client.tryScheduleRetry(restartAction) || tryRetryRefusal(view, restartAction);
             }
             restarted = true;
             restartAction.run();
@@ -245,7 +282,7 @@ public final class OperationExecutor {
         public void sendView(View view) {
             if (!Problems.isOverloaded(view)) {
                 client.recordProgress();
-            } else if (tryRestart()) {
+            } else if (tryRestart(view)) {
                 return;
             }
             if (needsNewerSettings(view)) {

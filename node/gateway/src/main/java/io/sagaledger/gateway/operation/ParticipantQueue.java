@@ -87,6 +87,7 @@ public final class ParticipantQueue {
 
     private volatile boolean throttled;
     private volatile boolean streamsWaiting;
+    private volatile boolean belowHeaviest;
 
     ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
         nanosPerOperation = operator ? 0 : NANOS_PER_SECOND / limits.participantOperationsPerSecond();
@@ -150,6 +151,15 @@ public final class ParticipantQueue {
     /** Returns whether load delays work from {@code source}, which includes repeating what a shard has refused. */
     public boolean canWait(Source source) {
         return source == Source.FILE || (source == Source.STREAM && streamsWaiting);
+    }
+
+    /** Sets whether another participant demands clearly more of the cluster, and is therefore the likelier cause of a shard's refusals. */
+    public void setBelowHeaviest(boolean below) {
+        belowHeaviest = below;
+    }
+
+    public boolean isBelowHeaviest() {
+        return belowHeaviest;
     }
 
     public boolean isLimited() {
