@@ -29,12 +29,31 @@ No rate is reserved by seniority. Two floods share equally, and a newcomer that 
 - The backlog of the flood's first moments drains more slowly, because the steady load is no longer refused for it.
 - A demand within 40% of the next is no flood, so both get the share, as before. So does a flood that rises slowly, or starts under a limit, at other nodes than a heavier bank's, because those see only its admitted rate.
 
-## What remains on a real cluster
+## Second part: the owners' refusals
 
-`noisy-neighbor` ran on nine cores of a busy host, with 10 shards, one steady bank at 105,000/s and a flood of 300,000/s for 20 s. The steady bank had 368,775 refusals before the fix and 49,397 after it, in one run each.
+After that fix, `noisy-neighbor` on nine cores still had 49,397 refusals of one steady bank, down from 368,775, in one run each.
 
-In a third run with counters, the admission controller had not throttled the steady bank in any sample of the three nodes that were read. Its 38,854 refusals came from the shards' owners, in about the first 7 s of the flood. An owner refuses all
-participants alike when a destination is [hot](../../docs/admission.md#a-hot-shard), or its own capacity or storage is exhausted. The counters did not tell those apart. No fix was tried for that part, and no test shows it, because `ClusterModel` has no shards.
+A run with counters on six cores had 10 shards, a steady bank at 60,000/s and a flood of 200,000/s for 20 s. All 13,722 refusals of the steady bank came from `ChannelWindow`, in the first 5 s: the flood's first second
+had made destinations [hot](../../docs/admission.md#a-hot-shard). The gateways had limited the flood by then, so the owners saw the steady bank as the heavier one, and no rule at an owner could have protected it.
+
+- The gateways know the demands. They now [repeat](../../docs/admission.md#refusals-of-a-shard) a write that a shard or worker refuses for load, unless its participant is among the heaviest. The same run then had 15,997 refusals at the owners, and none at the steady bank.
+- A flood to one shard need not be the heaviest load in the cluster, and would crowd out those retries. So a full `ChannelWindow` still admits the participants that offer little to it.
+
+Cost: such a write can take 5 s longer to get its 429, with up to 26 attempts.
+
+## Third part: a slowly rising flood
+
+A model acting as an independent tester found that a slowly rising flood got a steady, retrying bank refused. `ClusterModel` showed two causes.
+
+- The dominance limit holds the cluster at 74% of its capacity, and gave both banks half of that. It now refuses nothing up to 40% above a participant's own average. A bank with 40% of the capacity had up to 57,000 refusals/s with its retries, and now has none.
+- The retries raised the steady bank's demand until it counted as the flood, and got a fifth of the capacity. Refusals of a steady load no longer raise the demand.
+
+Cost: beside a large steady bank or a very slow flood, commits are delayed by up to 100 ms instead of 20 ms.
+
+## What remains
+
+A bank that uses over half of the capacity is still refused down to about half if a flood rises slowly. Until that flood passes it, the bank is the heaviest, and the flood equals a newcomer that asks for its fair share,
+which `limitsAHeavierSteadyBankForTheFairShareOfANewcomer` protects. Later the two differ only in what they offer, which is unknown for a file and is not in the load reports. Reserving the older bank's rate would let it deny service to the newcomer.
 
 ## Failed attempts
 
@@ -43,3 +62,7 @@ Forgetting the demands when the limit ended refused the steady banks for the bac
 ## Tests
 
 `AdmissionControllerTest.refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts` failed without the fix. The three tests after it cover two floods, an established flood and a newcomer.
+
+For the second part, `ChannelWindowTest.refusesOnlyTheParticipantThatFloodsTheDestination`, `ShardRefusalTest` and `AdmissionControllerTest.ranksASteadyBankBelowAFloodThatIsAdmittedAtALowerRate`.
+For the third, `refusesNothingOfASteadyBankBesideASlowlyRisingFlood` and `doesNotTreatTheRetriesOfASteadyBankAsAFlood`.
+`refusesNothingOfABankAboveHalfOfTheCapacityBesideASlowlyRisingFlood` is expected to fail.

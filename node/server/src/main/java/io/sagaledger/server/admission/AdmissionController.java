@@ -88,8 +88,10 @@ public final class AdmissionController {
         boolean backlogTemporary = controller.isBacklogTemporary(load);
         queues.forEachQueue((participantId, queue) -> {
             queue.setStreamsWaiting(backlogTemporary || load.isBulkQueue(participantId, localNode));
+            queue.setBelowHeaviest(controller.isBelowHeaviest(participantId));
             if (controller.isLimited() || queue.isLimited()) {
-                queue.setRate(load.computeLocalRate(participantId, localNode, controller.computeShare(participantId)));
+                queue.setRate(controller.computeLocalRate(
+                        load, participantId, localNode, meter.computeSteadyRate(participantId)));
             }
         });
         // The last report withdraws the congestion, which would otherwise last for the lifetime of the one before it.

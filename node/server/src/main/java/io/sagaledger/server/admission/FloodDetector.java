@@ -17,6 +17,8 @@ final class FloodDetector {
     /** In cost per second. */
     private final Map<Integer, Double> demandsByParticipantId = new HashMap<>();
 
+    private double maxDemand;
+
     /**
      * The heaviest participants, without which the cluster would keep up.
      *
@@ -66,6 +68,7 @@ final class FloodDetector {
                     !load.isThrottled(participantId) ? rate : offeredFactor == null ? demand : offeredFactor * rate;
             return Math.max(rate, demand + weight * (offeredRate - demand));
         });
+        maxDemand = demandsByParticipantId.values().stream().reduce(0.0, Math::max);
     }
 
     /** Returns the fewest participants that each demand clearly more than any other, and without which the load is below {@code servedRate}. */
@@ -92,6 +95,11 @@ final class FloodDetector {
             }
         }
         return Flood.NONE;
+    }
+
+    /** Returns whether another participant demands clearly more than {@code participantId}. */
+    boolean isBelowHeaviest(int participantId) {
+        return maxDemand > ClusterLoad.MAX_STEADY_RATE_FACTOR * getDemand(participantId);
     }
 
     private double getDemand(int participantId) {

@@ -26,7 +26,11 @@ final class ShareController {
     private final FloodDetector floodDetector = new FloodDetector();
     private Flood flood = Flood.NONE;
     private double share = Double.POSITIVE_INFINITY;
+    private double overloadShare = Double.POSITIVE_INFINITY;
     private boolean overloadLimitLower;
+
+    /** Whether the overload limit has throttled a steady load at this node since the last update. */
+    private boolean steadyLoadThrottled;
 
     /** Returns the flags that make the other nodes start and keep the same limits. */
     int updateShare(ClusterLoad load, Map<Integer, Double> offeredFactors, double elapsedSeconds) {
@@ -42,13 +46,15 @@ final class ShareController {
             overloaded |= overloadLimitLower;
             dominated |= !overloadLimitLower;
         }
+        overloaded |= steadyLoadThrottled;
+        steadyLoadThrottled = false;
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
             overloadLimit.renewLimit();
         }
         if (dominated || load.hasFlag(Flag.DOMINATED)) {
             dominanceLimit.renewLimit();
         }
-        double overloadShare = overloadLimit.updateShare(load, delayNanos, elapsedSeconds);
+        overloadShare = overloadLimit.updateShare(load, delayNanos, elapsedSeconds);
         // Far above the target, as at the start of a flood, the admitted work must drain before the others recover.
         double drainFactor = computeExcessFactor(cpuDelayNanos, DOMINANCE_DELAY_NANOS);
         double drainShare = drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos, elapsedSeconds);
@@ -85,9 +91,27 @@ final class ShareController {
         return share;
     }
 
-    /** Returns the most that {@code participantId} may use, which differs from {@link #getShare} during a flood. */
-    double computeShare(int participantId) {
-        return Math.max(MIN_SHARE, flood.adjustShare(participantId, share));
+    /**
+     * Returns the most that {@code participantId} may use at {@code localNode}. The dominance limit only shortens delays, so it refuses
+     * nothing up to {@code steadyRate}.
+     */
+    double computeLocalRate(ClusterLoad load, int participantId, int localNode, double steadyRate) {
+        double rate = load.computeLocalRate(participantId, localNode, adjustShare(participantId, share));
+        if (rate >= steadyRate) {
+            return rate;
+        }
+        double overloadRate =
+                load.computeLocalRate(participantId, localNode, adjustShare(participantId, overloadShare));
+        steadyLoadThrottled |= overloadRate < steadyRate && load.isThrottled(participantId);
+        return Math.min(steadyRate, overloadRate);
+    }
+
+    private double adjustShare(int participantId, double equalShare) {
+        return Math.max(MIN_SHARE, flood.adjustShare(participantId, equalShare));
+    }
+
+    boolean isBelowHeaviest(int participantId) {
+        return floodDetector.isBelowHeaviest(participantId);
     }
 
     /** Returns whether a backlog may still end by itself, so that streams should wait instead of being refused. */

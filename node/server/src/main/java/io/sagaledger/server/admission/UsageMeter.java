@@ -31,6 +31,10 @@ final class UsageMeter {
     }
 
     private final Map<Integer, Average> averagesByParticipantId = new HashMap<>();
+
+    /** Each is updated only while its participant is admitted in full. */
+    private final Map<Integer, Average> baselinesByParticipantId = new HashMap<>();
+
     private final Map<Integer, Double> offeredFactors = new HashMap<>();
     private final Average backlogGrowth = new Average(AVERAGING_NANOS);
     private final Average baseline = new Average(BASELINE_AVERAGING_NANOS);
@@ -43,11 +47,21 @@ final class UsageMeter {
         queues.forEachQueue((participantId, queue) -> {
             queue.takeOfferedFactor().ifPresent(factor -> offeredFactors.put(participantId, factor));
             Average average = averagesByParticipantId.computeIfAbsent(participantId, _ -> new Average(AVERAGING_NANOS));
-            long rate = Math.round(average.addCost(queue.takeUsedCost(), elapsedNanos));
+            long cost = queue.takeUsedCost();
+            long rate = Math.round(average.addCost(cost, elapsedNanos));
             if (queue.takeThrottled()) {
                 average.throttledUntilNanos = nowNanos + AVERAGING_NANOS;
             }
             boolean throttled = nowNanos < average.throttledUntilNanos;
+            Average participantBaseline =
+                    baselinesByParticipantId.computeIfAbsent(participantId, _ -> new Average(BASELINE_AVERAGING_NANOS));
+            double steadyRate = computeSteadyRate(participantId);
+            if (!throttled) {
+                participantBaseline.addCost(cost, elapsedNanos);
+            } else if (rate < steadyRate && offeredFactors.getOrDefault(participantId, 0.0) * rate > steadyRate) {
+                // Part of its steady load is refused, so the excess may consist of retries.
+                offeredFactors.remove(participantId);
+            }
             int outstandingCount = queue.getOutstandingCount();
             if (throttled || outstandingCount > 0 || rate >= ParticipantQueue.WRITE_COST / 10) {
                 usages.add(new LoadReport.Usage(participantId, rate, outstandingCount, throttled));
@@ -60,6 +74,12 @@ final class UsageMeter {
     /** Returns the known values of {@link ParticipantQueue#takeOfferedFactor} in the last {@link #measureUsages}, by participant id. */
     Map<Integer, Double> getOfferedFactors() {
         return offeredFactors;
+    }
+
+    /** Returns the cost per second at this node up to which the load of {@code participantId} has not risen. */
+    double computeSteadyRate(int participantId) {
+        Average participantBaseline = baselinesByParticipantId.get(participantId);
+        return participantBaseline == null ? 0 : ClusterLoad.MAX_STEADY_RATE_FACTOR * participantBaseline.rate;
     }
 
     /** Returns the long-term average of the node's {@code admittedRate}. */

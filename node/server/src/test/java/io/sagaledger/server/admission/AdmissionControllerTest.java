@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -485,6 +486,86 @@ class AdmissionControllerTest {
 
         assertThat(small.refusedCount).isZero();
         assertThat(countRefusals(others)).isZero();
+    }
+
+    @Test
+    void ranksASteadyBankBelowAFloodThatIsAdmittedAtALowerRate() {
+        Client steady = cluster.addClient(CAPACITY_PER_SECOND * 3 / 5);
+        cluster.runForSeconds(90);
+
+        Client flood = cluster.addClient(4 * CAPACITY_PER_SECOND);
+
+        for (int step = 0; step < 40; step++) {
+            cluster.runForSeconds(0.5);
+            assertThat(steady.isBelowHeaviest()).as("step=%d", step).isTrue();
+            assertThat(flood.isBelowHeaviest()).as("step=%d", step).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FILE,5", "FILE,1", "STREAM,5", "SINGLE_REQUEST,1"})
+    void refusesNothingOfASteadyBankBesideASlowlyRisingFlood(Source source, int nodeCount) {
+        Client steady = startRetryingLoad(CAPACITY_PER_SECOND * 2 / 5);
+
+        runRisingFlood(source, nodeCount);
+
+        assertThat(steady.refusedCount).isZero();
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FILE", "STREAM"})
+    void doesNotTreatTheRetriesOfASteadyBankAsAFlood(Source source) {
+        Client steady = startRetryingLoad(CAPACITY_PER_SECOND * 7 / 10);
+
+        runRisingFlood(source, 5);
+
+        assertThat(steady.admittedCount / 55).isGreaterThan(CAPACITY_PER_SECOND / 2);
+        assertThat(cluster.servedCount).isGreaterThan(0.95 * 15 * CAPACITY_PER_SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K21", withExceptions = MultipleFailuresError.class)
+    void refusesNothingOfABankAboveHalfOfTheCapacityBesideASlowlyRisingFlood() {
+        Client steady = startRetryingLoad(CAPACITY_PER_SECOND * 7 / 10);
+
+        runRisingFlood(Source.FILE, 5);
+
+        assertAll(() -> assertThat(steady.refusedCount).isZero());
+    }
+
+    @Test
+    void refusesNothingOfALargeBankWhileAnotherLargeOneFloods() {
+        Client flood = cluster.addClient(CAPACITY_PER_SECOND / 8);
+        Client steady = startRetryingLoad(CAPACITY_PER_SECOND * 55 / 100);
+
+        flood.ratePerSecond = 4 * CAPACITY_PER_SECOND;
+        cluster.runForSeconds(60);
+
+        assertThat(flood.refusedCount).isPositive();
+        assertThat(steady.refusedCount).isZero();
+    }
+
+    private Client startRetryingLoad(int ratePerSecond) {
+        Client steady = cluster.addClient(ratePerSecond);
+        steady.retrying = true;
+        cluster.runForSeconds(90);
+        assertUnthrottled(List.of(steady));
+        steady.admittedCount = 0;
+        return steady;
+    }
+
+    /** Raises a flood to the capacity within 40 s, and keeps it there for 15 s. */
+    private Client runRisingFlood(Source source, int nodeCount) {
+        Client flood = cluster.addClient(0);
+        flood.source = source;
+        flood.nodeCount = nodeCount;
+        for (int second = 1; second <= 40; second++) {
+            flood.ratePerSecond = second * CAPACITY_PER_SECOND / 40;
+            cluster.runForSeconds(1);
+        }
+        cluster.runForSeconds(15);
+        return flood;
     }
 
     @Test

@@ -32,6 +32,9 @@ final class ClusterModel {
     private static final long MAX_VISIBLE_DELAY_MILLIS = 300;
     private static final int MAX_OUTSTANDING_LINES = 200_000;
 
+    /** The Java client's limit of unfinished operations. */
+    private static final int MAX_RETRY_COUNT = 100_000;
+
     /** By node. */
     IntToLongFunction extraWorkerDelayMillis = _ -> 0;
 
@@ -73,6 +76,11 @@ final class ClusterModel {
         long admittedCount;
         long delayedCount;
         long refusedCount;
+
+        /** Whether it offers each refused write again after a second. */
+        boolean retrying;
+
+        private final long[][] retryCounts = new long[STEPS_PER_SECOND][NodeIds.SITE_COUNT];
         private final long[] unsentCounts = new long[NodeIds.SITE_COUNT];
 
         private long offerWrites() {
@@ -80,14 +88,24 @@ final class ClusterModel {
             for (int node = firstNode; node < firstNode + nodeCount; node++) {
                 unsentCounts[node] += (long)
                         (ratePerSecond * 2 * random.nextDouble() / STEPS_PER_SECOND / nodeCount + random.nextDouble());
+                unsentCounts[node] += retryCounts[step % STEPS_PER_SECOND][node];
+                long previousRefusedCount = refusedCount;
                 ParticipantQueue queue = queues.get(node).getQueue(principal);
                 while (unsentCounts[node] > 0
                         && queue.getOutstandingCount() < MAX_OUTSTANDING_LINES
                         && offerWrite(queue)) {
                     unsentCounts[node]--;
                 }
+                retryCounts[step % STEPS_PER_SECOND][node] = retrying
+                        ? Math.min(refusedCount - previousRefusedCount, MAX_RETRY_COUNT / STEPS_PER_SECOND / nodeCount)
+                        : 0;
             }
             return admittedCount - previousCount;
+        }
+
+        /** Returns whether every node would repeat the writes that a shard refuses. */
+        boolean isBelowHeaviest() {
+            return queues.stream().allMatch(node -> node.getQueue(principal).isBelowHeaviest());
         }
 
         private boolean offerWrite(ParticipantQueue queue) {
