@@ -1,6 +1,6 @@
 # K23: A node that lacks CPU time keeps its shards
 
-Seen in [the runs on busy hosts](../busy-hosts.md). The form below is fixed; those runs were not repeated.
+Seen in [the runs on busy hosts](../busy-hosts.md). Two causes are fixed. It is open for a node whose peers lag too.
 
 ## How it showed
 
@@ -19,6 +19,20 @@ That alone stopped the shard: each pause outlasted the 300 ms of a leadership tr
 
 Pauses of 200 ms or less still move no shard. With them, the slowest simulated transfer took 510 ms.
 
-## Test
+## A second starved node
 
-`StarvationScenarioTest.movesTheShardOfANodeThatRunsInShortBursts` and `movesNoShardWhileAllNodesPauseForLessThanALease`.
+No node gave up its shards for slow workers while any peer was degraded, whatever that peer's fault and however long it lasted. In [a run on real processes](K20-one-fault-fails-requests-on-starved-hosts.md#on-real-processes), a node that was stopped
+for three quarters of the time kept its shards for 12 s, until another node's backoff had ended, and transfers took up to 15 s.
+
+The rule prevents a cascade, in which each handover overloads the next node. A second node may now hand over if three other peers are connected and not degraded. It does so at once if its process
+pauses, which no handover causes. For a lag of its workers it waits until the peer has been degraded for 15 s.
+
+## What remains
+
+A node that lags by less than 2 s keeps its shards while two of its four peers lag by more than 50 ms, or while two are degraded. Three slow nodes of five look like an overload, in which a handover only moves the
+backlog. A comparison with a multiple of the peers' lag [was tried](../starved-node.md#options), and cascaded after a total power loss.
+
+## Tests
+
+In `StarvationScenarioTest`, `movesTheShardOfANodeThatRunsInShortBursts` and `movesTheShardsOfTwoNodesThatLackCpuTimeOneAfterTheOther` failed without their fixes, and `movesNoShardWhileAllNodesPauseForLessThanALease` covers a shared fault.
+In `DegradedNetworkTest`, `movesGroupsFromASecondSlowNodeButNotFromAThird` failed without the second fix, and `movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly` is expected to fail.

@@ -22,8 +22,13 @@ final class DegradationDetector {
     /** Above this, the peers' workers are saturated too. */
     private static final int MAX_PEER_APPLY_LAG_MILLIS = 50;
 
+    private static final int MAX_APPLY_LAG_MILLIS = MAX_PEER_APPLY_LAG_MILLIS + MAX_EXTRA_DELAY_MILLIS;
+
     /** Equally full links and workers drain at different times, so the peers' backlog counts for this long. */
     private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
+
+    /** Exceeds the backlog that a handover causes, and the backoff of a peer whose fault was brief. */
+    private static final long SECOND_HANDOVER_DELAY_NANOS = 15_000 * Timeouts.MILLISECOND_NANOS;
 
     private static final long MIN_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
     private static final long MAX_BACKOFF_NANOS = 320_000 * Timeouts.MILLISECOND_NANOS;
@@ -33,11 +38,13 @@ final class DegradationDetector {
 
     private final NodeTime time;
     private final RecurringDelay recurringDelay;
+    private final RecurringDelay recurringPause;
     private long tickNanos;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
     private long normalQualityNanos;
     private long peerBacklogNanos;
     private long peerApplyLagNanos;
+    private long noDegradedPeerNanos;
     private long comparisonNanos;
     private long contactNanos;
     private long backoffNanos;
@@ -47,15 +54,17 @@ final class DegradationDetector {
     DegradationDetector(NodeTime time) {
         this.time = time;
         recurringDelay = new RecurringDelay(time);
+        recurringPause = new RecurringDelay(time);
         tickNanos = time.getNanos();
     }
 
     void onTick(Collection<ConsensusLink> links, Collection<RaftReplica> replicas, TransportStatus transport) {
-        // A pause of the whole process delays entries too, but before their delivery, where the apply lag starts.
-        recurringDelay.recordDelay((time.getNanos() - tickNanos) / Timeouts.MILLISECOND_NANOS);
+        long pauseNanos = time.getNanos() - tickNanos;
         tickNanos = time.getNanos();
-        // The contact as of the previous tick reveals a pause too, although frames have arrived since it ended.
-        if (time.hasElapsed(contactNanos, Timeouts.FAILURE_NANOS)) {
+        // A pause of the whole process delays entries too, but before their delivery, where the apply lag starts.
+        recurringDelay.recordDelay(pauseNanos / Timeouts.MILLISECOND_NANOS);
+        recurringPause.recordDelay(pauseNanos / Timeouts.MILLISECOND_NANOS);
+        if (hasStalled(pauseNanos)) {
             // An outage that outlasts the backoff is no cycle, and delays nothing.
             recordFault(contactNanos);
         }
@@ -68,6 +77,15 @@ final class DegradationDetector {
             comparisonNanos = time.getNanos();
             compareWithPeers(links, replicas, transport);
         }
+    }
+
+    /** The contact as of the previous tick reveals a pause too, although frames have arrived since it ended. */
+    private boolean hasStalled(long pauseNanos) {
+        // While the peers lack CPU time too, their pauses and this node's add up to a silence that none of them has
+        // caused alone.
+        boolean sharesDelay = !time.hasElapsed(peerApplyLagNanos, PEER_BACKLOG_NANOS);
+        return pauseNanos > ConsensusNode.TICK_INTERVAL_NANOS + Timeouts.FAILURE_NANOS
+                || time.hasElapsed(contactNanos, (sharesDelay ? 2 : 1) * Timeouts.FAILURE_NANOS);
     }
 
     private void compareWithPeers(
@@ -88,6 +106,9 @@ final class DegradationDetector {
                 || (!connected.isEmpty()
                         && computePeerMedian(connected, NetworkQuality::applyLagMillis) > MAX_PEER_APPLY_LAG_MILLIS)) {
             peerApplyLagNanos = time.getNanos();
+        }
+        if (connected.stream().noneMatch(LinkMonitor::isPeerDegraded)) {
+            noDegradedPeerNanos = time.getNanos();
         }
         if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected, replicas)) {
             normalQualityNanos = time.getNanos();
@@ -138,16 +159,25 @@ final class DegradationDetector {
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
-    /** In an overload some node is always the slowest, and each handover would make another one so. */
     private boolean hasSlowWorkers(List<LinkMonitor> connected, Collection<RaftReplica> replicas) {
         // The catch-up of a node that leads nothing is no fault, but a degraded node stays so while it lags.
         if (!isDegraded()
                 && replicas.stream().noneMatch(replica -> replica.getState().getRole() == Role.LEADER)) {
             return false;
         }
-        return quality.applyLagMillis() > MAX_PEER_APPLY_LAG_MILLIS + MAX_EXTRA_DELAY_MILLIS
+        return quality.applyLagMillis() > MAX_APPLY_LAG_MILLIS
                 && time.hasElapsed(peerApplyLagNanos, PEER_BACKLOG_NANOS)
-                && (isDegraded() || connected.stream().noneMatch(LinkMonitor::isPeerDegraded));
+                && (isDegraded() || canPeersTakeOver(connected));
+    }
+
+    /** In an overload some node is always the slowest, and each handover would make another one so. A majority must remain to own the groups. */
+    private boolean canPeersTakeOver(List<LinkMonitor> connected) {
+        long degradedCount =
+                connected.stream().filter(LinkMonitor::isPeerDegraded).count();
+        // The groups of a degraded peer add work, but do not pause this process.
+        boolean lagIsLocal = recurringPause.getMillis() > MAX_APPLY_LAG_MILLIS
+                || time.hasElapsed(noDegradedPeerNanos, SECOND_HANDOVER_DELAY_NANOS);
+        return degradedCount == 0 || (degradedCount == 1 && connected.size() > NodeIds.QUORUM_SIZE && lagIsLocal);
     }
 
     private static int computePeerMedian(List<LinkMonitor> connected, ToIntFunction<NetworkQuality> measure) {

@@ -1,6 +1,7 @@
 package io.sagaledger.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class DegradedNetworkTest {
     private static final int GROUP_COUNT = 5;
@@ -129,6 +132,32 @@ class DegradedNetworkTest {
     }
 
     @Test
+    void degradesAPausedNodeWhileAllWorkersLag() {
+        cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> 100);
+        cluster.startLoad(20, 10_000);
+        cluster.runFor(3_000);
+
+        pauseSickNode(600);
+        cluster.runFor(100);
+
+        assertThat(cluster.getNode(SICK_NODE).consensus.isDegraded()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K29", withExceptions = MultipleFailuresError.class)
+    void movesNoGroupWhileAllNodesPauseInTurnForLongerThanALease() {
+        List<Long> terms = getTerms();
+
+        for (int pauseIndex = 0; pauseIndex < 20; pauseIndex++) {
+            cluster.getNode(pauseIndex % NodeIds.SITE_COUNT).pausedUntilMillis = cluster.nowMillis + 700;
+            cluster.runFor(300);
+        }
+
+        List<Long> laterTerms = getTerms();
+        assertAll(() -> assertThat(laterTerms).isEqualTo(terms));
+    }
+
+    @Test
     void movesGroupsFromNodeWhoseWorkersLackCpuTimeAndReturnsThemAfterBackoff() {
         cluster.startLoad(20, 60_000);
         cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 300;
@@ -150,6 +179,36 @@ class DegradedNetworkTest {
         cluster.runFor(10_000);
 
         assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    void movesGroupsFromASecondSlowNodeButNotFromAThird() {
+        cluster.startLoad(20, 70_000);
+        cluster.extraSendDelayMillis[SICK_NODE] = 200;
+        cluster.runUntil(this::isOwnedByOthers);
+
+        cluster.getNode(2).applyDelayMillis = _ -> 300;
+        cluster.runFor(20_000);
+        assertThat(cluster.countOwnedGroups(2)).isZero();
+        List<Long> terms = getTerms();
+        cluster.getNode(3).applyDelayMillis = _ -> 300;
+        cluster.runFor(30_000);
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = MultipleFailuresError.class)
+    void movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly() {
+        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 700;
+        cluster.getNode(2).applyDelayMillis = _ -> 100;
+        cluster.getNode(3).applyDelayMillis = _ -> 100;
+        cluster.startLoad(20, 30_000);
+
+        cluster.runFor(30_000);
+
+        long ownedCount = cluster.countOwnedGroups(SICK_NODE);
+        assertAll(() -> assertThat(ownedCount).isZero());
     }
 
     @ParameterizedTest

@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Response;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -16,8 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that lack CPU time run in bursts. Each pause is shorter than the 500 ms after which a node has failed. */
 class StarvationScenarioTest {
@@ -55,6 +52,21 @@ class StarvationScenarioTest {
     }
 
     @Test
+    void movesTheShardsOfTwoNodesThatLackCpuTimeOneAfterTheOther() {
+        var load = new FixedRateLoad(scenario, "s2n1", "s3n1");
+
+        runInShortBursts("s5n1");
+        assertThat(scenario.getStatus("s3n1", 4).ownerSite()).isBetween(0, 3);
+        runInShortBursts("s5n1", "s1n1");
+        List<Integer> ownerSites = IntStream.range(0, 5)
+                .mapToObj(shard -> scenario.getStatus("s3n1", shard).ownerSite())
+                .toList();
+
+        load.awaitAllCompleted();
+        assertThat(ownerSites).containsOnly(1, 2, 3);
+    }
+
+    @Test
     void movesNoShardWhileAllNodesPauseForLessThanALease() {
         List<Long> epochs = listEpochs();
 
@@ -65,14 +77,12 @@ class StarvationScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K29", withExceptions = MultipleFailuresError.class)
     void movesNoShardWhileAllNodesPauseForAboutALease() {
         List<Long> epochs = listEpochs();
 
         sendTransfersWhileAllNodesPause(500);
-        List<Long> laterEpochs = listEpochs();
 
-        assertAll(() -> assertThat(laterEpochs).isEqualTo(epochs));
+        assertThat(listEpochs()).isEqualTo(epochs);
     }
 
     /** Only some rounds fail, so one round would pass after any change that shifts the simulation's random choices. */
@@ -87,6 +97,16 @@ class StarvationScenarioTest {
         }
 
         assertThat(problems).isEmpty();
+    }
+
+    private void runInShortBursts(String... nodeNames) {
+        List<SimulatedNode> nodes = scenario.getNodes(nodeNames);
+        for (int burst = 0; burst < 30; burst++) {
+            nodes.forEach(SimulatedNode::pauseProcess);
+            scenario.runFor(300 * MILLISECOND);
+            nodes.forEach(SimulatedNode::resumeProcess);
+            scenario.runFor(20 * MILLISECOND);
+        }
     }
 
     /** For 30 s, each node alternately pauses and runs for less than {@code maxPhaseMillis}, while s2 to s5 get 50 transfers per second. */
