@@ -8,7 +8,8 @@ The API promises that an operator's freeze ends the sagas that are `approving`. 
 approve, the saga ends with `payer_frozen` while the freeze lasts, and otherwise starts that approval. The earlier rule reported the second case, in which the account is open and nothing was `approving` during the freeze.
 
 That needs no freeze bug: `PayeeApprovalTest.asksThePayeeIfAFreezeIsLiftedDuringTheFirstCreditRequest` produces it without a fault. So the rule stays. It applies only if a response showed the saga `crediting` before the freeze, and
-none showed its approval before the operator's reopening; `AccountRuleCheckerTest` rejects twelve neighbouring histories. `verify` has no such exception, so it can report this permitted case.
+none showed its approval before the operator's reopening; `AccountRuleCheckerTest` rejects twelve neighbouring histories. `verify`'s `AccountRuleCheck` has the same exception, and `PaymentRuleChecksTest` rejects eleven.
+Both still report the permitted case if no response showed the saga `crediting` before the freeze.
 
 ## `AtMostOnceCheck` stays strict
 

@@ -91,6 +91,14 @@ final class AccountControlsCheck implements Check {
                                 && update.endMicros() >= overwriteMicros);
     }
 
+    /** Returns whether the operator may have opened {@code account} between the two times. */
+    static boolean mayHaveReopened(History history, long account, long startMicros, long endMicros) {
+        return collectUpdates(history).getOrDefault(new Setting(account, true, "status"), List.of()).stream()
+                .anyMatch(update -> update.value().equals("open")
+                        && update.endMicros() > startMicros
+                        && update.startMicros() < endMicros);
+    }
+
     private static Map<Setting, List<Update>> collectUpdates(History history) {
         Map<Object, List<Call>> attemptsByUpdate = history.calls.stream()
                 .filter(call -> call.request().operation() == Operation.UPDATE_ACCOUNT

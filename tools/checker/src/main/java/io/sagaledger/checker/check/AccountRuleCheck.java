@@ -38,7 +38,8 @@ final class AccountRuleCheck implements Check {
                                         && freeze.endMicros() > history.findAcknowledgedMicros(transfer.id())
                                         && freeze.endMicros() < call.startMicros()
                                         && findFirstAttemptMicros(history, freeze)
-                                                > history.findAcknowledgedMicros(transfer.id())),
+                                                > history.findAcknowledgedMicros(transfer.id())
+                                        && !isApprovingSinceReopening(history, transfer, freeze)),
                         "a saga is still approving after the operator's freeze",
                         call,
                         transfer);
@@ -53,6 +54,39 @@ final class AccountRuleCheck implements Check {
                         transfer);
             }
         }
+    }
+
+    /**
+     * A freeze does not end a crediting saga, which starts its credit approval if the payer is open again. Returns whether a response showed
+     * {@code transfer} crediting before {@code freeze}, and no later read showed it approving before the operator's reopening.
+     */
+    private static boolean isApprovingSinceReopening(History history, Transfer transfer, Call freeze) {
+        long freezeMicros = findFirstAttemptMicros(history, freeze);
+        long creditingMicros = findFirstViewMicros(history, transfer, "crediting", Long.MIN_VALUE);
+        return transfer.needsPayeeApproval()
+                && creditingMicros < freezeMicros
+                && AccountControlsCheck.mayHaveReopened(
+                        history,
+                        transfer.payer(),
+                        freezeMicros,
+                        findFirstViewMicros(history, transfer, "approving", creditingMicros));
+    }
+
+    /**
+     * Returns when a confirmed call that started after {@code startMicros} first showed {@code transfer} in {@code state} and without
+     * the payee's verdict, or {@link Long#MAX_VALUE}.
+     */
+    private static long findFirstViewMicros(History history, Transfer transfer, String state, long startMicros) {
+        return history.calls.stream()
+                .filter(call ->
+                        call.startMicros() > startMicros && !call.request().allowsStaleResult())
+                .filter(call -> call.result().transfers().stream()
+                        .anyMatch(view -> view.id().equals(transfer.id())
+                                && view.state().equals(state)
+                                && view.findStep("payee_approve").isEmpty()))
+                .mapToLong(Call::endMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** A retry changes nothing if an earlier attempt with its key took effect. */

@@ -165,6 +165,60 @@ class PaymentRuleChecksTest {
         assertViolationAfter("still approving", () -> addResponse(FREEZE.withCaller(Caller.OPERATOR), 13));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"crediting freeze reopen approving", "approving crediting freeze reopen approving"})
+    void permitsCreditApprovalThatStartsAfterTheReopening(String events) {
+        addFreezeEvents(PAYEE, events);
+
+        assertThat(history.formatViolations()).doesNotContain("still approving");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "approving freeze reopen approving",
+                "approving freeze crediting reopen approving",
+                "crediting approving freeze reopen approving",
+                "crediting_after_verdict freeze reopen approving",
+                "crediting freeze approving",
+                "crediting freeze approving reopen",
+                "crediting reopen freeze approving",
+                "crediting freeze participant_reopen approving",
+                "crediting freeze refused_reopen approving",
+                "crediting freeze reopen freeze approving"
+            })
+    void detectsApprovalThatNoReopeningExplains(String events) {
+        assertViolationAfter("still approving", () -> addFreezeEvents(PAYEE, events));
+    }
+
+    @Test
+    void detectsApprovalAfterAReopeningIfThePayeeApprovesNoCredit() {
+        assertViolationAfter("still approving", () -> addFreezeEvents(PAYEE + 1, "crediting freeze reopen approving"));
+    }
+
+    private void addFreezeEvents(long payee, String events) {
+        Request reopening = FREEZE.withField("status", "open");
+        long second = 10;
+        for (String event : events.split(" ", -1)) {
+            second++;
+            switch (event) {
+                case "crediting", "approving" ->
+                    addResponse(PAYER_READ, second, createTransfer("transfer", PAYER, payee, event, "hold", "check"));
+                case "crediting_after_verdict" ->
+                    addResponse(
+                            PAYER_READ,
+                            second,
+                            createTransfer("transfer", PAYER, payee, "crediting", "hold", "check", "payee_approve"));
+                case "freeze" -> addResponse(FREEZE.withCaller(Caller.OPERATOR), second);
+                case "reopen" -> addResponse(reopening.withCaller(Caller.OPERATOR), second);
+                case "participant_reopen" -> addResponse(reopening, second);
+                case "refused_reopen" ->
+                    history.addCall(reopening.withCaller(Caller.OPERATOR), "s1", second, 503, PROBLEM);
+                default -> throw new IllegalArgumentException("unknown event=" + event);
+            }
+        }
+    }
+
     @Test
     void ignoresRefusedAttemptOfKeyedFreeze() {
         Request freeze = FREEZE.withCaller(Caller.OPERATOR).withKey("refused");
@@ -309,7 +363,8 @@ class PaymentRuleChecksTest {
 
     /** {@code outcome} is a state, or the reason of a compensation. */
     private static Transfer createTransfer(String kind, long payer, long payee, String outcome, String... stepNames) {
-        boolean compensated = !List.of("approving", "held", "completed").contains(outcome);
+        boolean compensated =
+                !List.of("approving", "held", "crediting", "completed").contains(outcome);
         boolean completed = outcome.equals("completed");
         Transfer timing = ForgedHistory.createTransfer("t2", outcome, 10, stepNames);
         return new Transfer(
