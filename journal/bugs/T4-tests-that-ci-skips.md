@@ -6,6 +6,10 @@ Found by a model that reviewed the checks.
 
 `LocalFilesTest.leavesNoDirtyPageAfterWritingWitnessMarkToDisk` skipped itself if the temporary directory was on tmpfs, where pages stay dirty. It now uses the module's `target` directory, and fails instead of skipping if `CI` is set.
 
+## The denied directory
+
+`DirectoryObjectStoreTest` skipped its case of a denied directory as root. On Linux it now runs in a thread that has dropped its capabilities.
+
 ## `ReleasedBinariesTest` stays outside CI
 
 - It builds 0.3.0 from the Git history, which a shallow clone lacks. It would then skip itself, or fail a correct commit.

@@ -1,11 +1,19 @@
 package io.sagaledger.archive;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +21,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryObjectStoreTest implements ObjectStoreContract {
+    private static final int LINUX_CAPABILITY_VERSION_3 = 0x20080522;
+
     private final Path root;
     private final ObjectStore store;
 
@@ -73,12 +86,42 @@ class DirectoryObjectStoreTest implements ObjectStoreContract {
     }
 
     @Test
-    void omitsADeniedDirectoryOnlyFromTheListingOfTheWholeStore(@TempDir Path volume) throws IOException {
+    void omitsADeniedDirectoryOnlyFromTheListingOfTheWholeStore(@TempDir Path volume) throws Exception {
+        // A thread cannot regain its capabilities, so it must not run another test.
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            executor.submit(() -> {
+                        Linker.nativeLinker()
+                                .defaultLookup()
+                                .find("capset")
+                                .ifPresent(DirectoryObjectStoreTest::dropCapabilities);
+                        checkDeniedDirectory(volume);
+                        return null;
+                    })
+                    .get();
+        }
+    }
+
+    /** On Linux, subjects the calling thread and the threads that it starts to file permissions, even as root. */
+    @SuppressWarnings("restricted")
+    private static void dropCapabilities(MemorySegment capset) {
+        MethodHandle handle =
+                Linker.nativeLinker().downcallHandle(capset, FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment header = arena.allocateFrom(JAVA_INT, LINUX_CAPABILITY_VERSION_3, 0);
+            MemorySegment emptySets = arena.allocate(JAVA_INT, 6);
+            assertThatCode(() -> assertThat((int) handle.invokeExact(header, emptySets))
+                            .as("result of capset")
+                            .isZero())
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private static void checkDeniedDirectory(Path volume) throws IOException {
         try (ObjectStore objects = ObjectStore.open(volume.toUri().toString())) {
             objects.putObject("own/object", new byte[0]);
             Path denied =
                     Files.createDirectory(volume.resolve("foreign"), PosixFilePermissions.asFileAttribute(Set.of()));
-            assumeFalse(Files.isReadable(denied), "root can list every directory");
+            assumeFalse(!OS.LINUX.isCurrentOs() && Files.isReadable(denied), "root can list every directory");
 
             assertThat(objects.listObjects("")).containsExactly(new ObjectStore.ObjectSummary("own/object", 0));
             assertThatThrownBy(() -> objects.listObjects("foreign")).isInstanceOf(AccessDeniedException.class);

@@ -18,13 +18,28 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Starts a cluster on committed data directories. A failure means that a change has made existing data unreadable. */
 @Timeout(180)
 class FormatFixtureTest {
+    /** The fixture has a fixed cluster id, so concurrent runs would share the witnesses in the default directory. */
+    @TempDir(factory = WitnessDirectoryFactory.class)
+    private Path witnessDirectory;
+
+    static final class WitnessDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(MappedWitness.DEFAULT_DIRECTORY, "sagaledger-fixture-");
+        }
+    }
+
     @Test
     void servesDataOfFormatVersion1(@TempDir Path directory) throws Exception {
         try (InProcessCluster cluster = new InProcessCluster(directory)) {
@@ -79,7 +94,7 @@ class FormatFixtureTest {
         }
     }
 
-    private static void installFixture(InProcessCluster cluster, Path directory) throws IOException {
+    private void installFixture(InProcessCluster cluster, Path directory) throws IOException {
         removeInitialData(cluster);
         extractFixture("/format-1.zip", directory);
         for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
@@ -88,8 +103,9 @@ class FormatFixtureTest {
         // The fixture's keys would otherwise have expired a day after it was written.
         Files.writeString(
                 directory.resolve(ClusterInitializer.CONFIG_FILE),
-                "retention_hours: 876000\n",
+                "retention_hours: 876000\nwitness_directory: %s\n".formatted(witnessDirectory),
                 StandardOpenOption.APPEND);
+        assertThat(cluster.getConfig(0).witnessDirectory()).isEqualTo(witnessDirectory);
     }
 
     private static void checkBalances(InProcessCluster cluster) throws Exception {
