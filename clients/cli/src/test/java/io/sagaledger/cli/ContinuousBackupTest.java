@@ -173,7 +173,7 @@ class ContinuousBackupTest {
 
         archive.setAvailable(false);
         int countBeforeOutage = acknowledgements.size();
-        waitUntil(() -> readMetric(survivors, "backup_age_seconds").anyMatch(age -> age > 4));
+        waitUntil(() -> readMetric(survivors, "backup_age_seconds").anyMatch(age -> Double.isFinite(age) && age > 4));
         timeInOutage = Instant.now();
         waitUntil(() -> readMetric(survivors, "backup_failures_total").sum() > 0);
         waitUntil(() -> acknowledgements.size() > countBeforeOutage + 2 * SENDER_COUNT);

@@ -133,13 +133,14 @@ class HaproxyConfigTest {
         startProxy(HEALTH_CHECKS);
         InetSocketAddress nodeAddress = node.getAddress();
         node.stop(0);
-        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            socket.getOutputStream()
-                    .write("POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n"
-                            .getBytes(StandardCharsets.UTF_8));
+        String head = "POST /v1/batch HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n";
+        try (var singleWriteSocket = new Socket(InetAddress.getLoopbackAddress(), port);
+                var lateBodySocket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            singleWriteSocket.getOutputStream().write((head + "{}").getBytes(StandardCharsets.UTF_8));
+            lateBodySocket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
             // HAProxy misses the close if the body arrives after the first connection attempt.
             Thread.sleep(50);
-            socket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
+            lateBodySocket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
             Thread.sleep(200);
         }
         Thread.sleep(1_000);

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the distribution's client commands against a mock node, with the locales and files that scripts give them. */
 @Timeout(300)
@@ -142,10 +143,13 @@ class LauncherIT {
         assertThat(batchBodies).isNotEmpty();
     }
 
-    @Test
-    void operatorCommandConnectsToTheSecondAddressOfAHostName() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void operatorCommandConnectsToTheSecondAddressOfAHostName(boolean nodeIsReady) throws Exception {
         Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
-        readinessBody = "{\"code\":\"no_quorum\"}";
+        if (!nodeIsReady) {
+            readinessBody = "{\"code\":\"no_quorum\"}";
+        }
         node.createContext("/v1/cluster", exchange -> {
             exchange.sendResponseHeaders(403, -1);
             exchange.close();

@@ -1,9 +1,11 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sagaledger.cli.backup.RestoreCommand;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Reads the history that a real cluster has moved to an encrypted directory. */
 class TieredHistoryClusterTest {
@@ -73,9 +76,12 @@ class TieredHistoryClusterTest {
         // The archive is retired, so its objects are only at a URL that no backup has.
         Files.delete(Path.of(URI.create(archive.getUrl())));
         String archiveOption = "--archive=file://" + archive.getObjectDirectory();
-        assertThat(Main.executeCommand(
-                        "restore", backupOption, archiveOption, "--directory=" + directory.resolve("no-key")))
+        String noKeyOption = "--directory=" + directory.resolve("no-key");
+        assertThat(Main.executeCommand("restore", backupOption, archiveOption, noKeyOption))
                 .isEqualTo(1);
+        RestoreCommand restoreWithoutKey =
+                CommandLine.populateCommand(new RestoreCommand(), backupOption, archiveOption, noKeyOption);
+        assertThatThrownBy(restoreWithoutKey::call).hasMessageContainingAll("refers to archived history", "--key-file");
         try (LocalCluster fromArchive = LocalCluster.createFromBackup(
                         directory.resolve("from-archive"), OPTIONS, List.of(archiveOption, archive.getKeyOption()));
                 LocalCluster restored = LocalCluster.createFromBackup(

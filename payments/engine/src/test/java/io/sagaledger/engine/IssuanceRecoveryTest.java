@@ -93,9 +93,8 @@ class IssuanceRecoveryTest {
     }
 
     private long readIssuedAmount() {
-        return ((Response.Audit) cluster.queryCut(new GetAudit(true)))
-                .currencies().values().stream()
-                        .mapToLong(Response.Audit.Totals::issued)
-                        .sum();
+        var totalsByCurrency = ((Response.Audit) cluster.queryCut(new GetAudit(true))).currencies();
+        assertThat(totalsByCurrency).containsOnlyKeys("EUR");
+        return totalsByCurrency.values().iterator().next().issued();
     }
 }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EndpointQueueTest {
     private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
@@ -92,11 +93,12 @@ class EndpointQueueTest {
         assertThat(posts.getFirst().batch().leaseExpiryNanos().getAsLong()).isEqualTo(nowNanos + LEASE_NANOS);
     }
 
-    @Test
-    void queuesACallOnceWhenBothOfItsPostsFail() {
+    @ParameterizedTest
+    @EnumSource
+    void queuesACallOnceWhenBothOfItsPostsFail(EndpointBatch.Failure failure) {
         scheduler.addNewCall(owner, new Call(1, 0));
         advanceTime(2_000);
-        posts.forEach(post -> post.onFailure().accept(EndpointBatch.Failure.REFUSED));
+        posts.forEach(post -> post.onFailure().accept(failure));
         advanceTime(500);
 
         assertThat(posts).hasSize(3).allMatch(post -> post.batch().lines().size() == 1);
@@ -316,8 +318,9 @@ class EndpointQueueTest {
         return deliveredCalls;
     }
 
-    @Test
-    void deliversABacklogInFullPostsAfterAnOutage() {
+    @ParameterizedTest
+    @EnumSource
+    void deliversABacklogInFullPostsAfterAnOutage(EndpointBatch.Failure failure) {
         for (int number = 0; number < 10_000; number++) {
             scheduler.addNewCall(owner, new Call(1, number));
         }
@@ -326,7 +329,7 @@ class EndpointQueueTest {
             advanceTime(1);
             for (Post post : posts) {
                 if (millis < 60_000) {
-                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                    post.onFailure().accept(failure);
                 } else {
                     deliveredCount += post.batch().lines().size();
                     post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
