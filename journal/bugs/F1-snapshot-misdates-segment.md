@@ -42,6 +42,7 @@ The false `truncated` remains before level 4, and no rule on the stored data rem
 t and r, or 0.3.0 dated a snapshot at t and deleted records up to r. Both leave the same files, and trusting t in the second case makes an export omit rows silently. Peers are no proof either, because snapshots copy
 the wrong time. A segment that is still retained at the upgrade is unaffected, because its raised time also delays its deletion. A marker for "corrected" would help only clusters that stay unfinalized
 for longer than `history_days`, and is what level 4 already is.
+A model acting as an independent reviewer checked this argument against the code.
 
 ## Rejected
 

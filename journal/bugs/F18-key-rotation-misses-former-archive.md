@@ -43,4 +43,5 @@ The tests are `ArchiveSelectionTest.namesTheArchiveInBetweenWithinASecondOfTheRe
 
 Until a node has written to A after the return, A has the same bytes as the archive of a cluster that stopped when it left A. The command must succeed for that one, as it must for a copy and for a former archive. So
 no command that sees only A is right in both cases. Writing to A at the departure does not end this, because an outage of A is the usual reason to leave.
+A model acting as an independent reviewer checked this argument against the code.
 `ContinuousBackupTest.requiresOldKeysAlthoughNoNodeHasReachedTheArchiveSinceTheReturn` is expected to fail.

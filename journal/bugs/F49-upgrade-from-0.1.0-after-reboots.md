@@ -17,6 +17,7 @@ as possibly old copies.
 Sites 1 to 4 have the same bytes in both, including any sign of a clean stop, and 0.1.0 wrote nothing else that survives a reboot. A rule
 that resumes in the first history also resumes in the second, and loses an acknowledged write. Both releases promise to detect a replaced
 directory, and 0.1.0 blocks here too. Counting such a directory as `UNVERIFIED` would trade that promise for availability.
+A model acting as an independent reviewer checked this argument against the code.
 
 **Way around.** Start this release once before the hosts reboot, which writes the disk witnesses, or have all five sites present. A blocked
 cluster resumes when the fifth site starts, or with `cluster force-recovery`. The runbook says so.

@@ -10,6 +10,7 @@ This bug is open. A model found it in [the design review](../design-review.md). 
 
 To the source, a restore from a copied backup is indistinguishable from no restore, because no message reaches it. It could only be stopped by a lease that it must renew at a place that every restore can
 reach. The archive is the only such place, and payments are promised to continue while the archive is down. A full backup has no such place at all.
+A model acting as an independent reviewer checked this argument against the code.
 
 Two partial measures were considered, and not built:
 

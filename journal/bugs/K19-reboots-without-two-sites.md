@@ -19,6 +19,7 @@ second, and loses an acknowledged write. A restored copy of the data directory a
 `GenerationTest.waitsAfterARebootThatHidesTheLossOfAnEntryWhileTwoSitesAreAway` is the second run.
 
 Only state that survives a reboot and no rollback separates the two, and the node cannot create that on one machine.
+A model acting as an independent reviewer checked this argument against the code.
 
 ## Way out
 

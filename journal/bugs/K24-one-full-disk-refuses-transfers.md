@@ -18,5 +18,6 @@ Freeing space or returning the site ends the refusal.
 Ignoring the fullest disk while three other sites serve was tried and withdrawn. It passes the test below, and fails `CapacityScenarioTest.ignoresOneFullDiskOnlyWhileAllOtherSitesServe`, which requires the refusal. No policy
 satisfies both. Every admitted transfer takes space on that disk, and the owner cannot know how long the site stays away. If it admits them until the disk is `disk_full`, and a second site then fails, three sites run and
 only two append, so holds outlive their deadlines although a majority is up. A refusal has no effect and can be retried, and no promise excludes it while two sites have faults.
+A model acting as an independent reviewer checked this argument against the code.
 
 `LocalFaultScenarioTest.refusesNoTransferWhileOneDiskIsFullAndAnotherSiteIsAway` is expected to fail.

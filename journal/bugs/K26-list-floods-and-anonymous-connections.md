@@ -20,5 +20,6 @@ Until a connection has presented a token, only its address tells it from a flood
 
 **Given up for a flood from the client's own address, as behind a TCP load balancer, or from more addresses than connections fit.** The node must then close some of the connections, and they are equal until the token arrives. Any rule that keeps
 the valid one in one run closes it in the run in which it swaps positions with a closed one.
+A model acting as an independent reviewer checked this argument against the code.
 
 `AnonymousMemoryTest.keepsANewConnectionWhileMoreArriveDuringItsHandshakeThanFit` shows that remainder, and is expected to fail.

@@ -23,6 +23,7 @@ Cost: this departs from RFC 9112, and a client that sends both and cannot decode
 A Caddy without CPU time aborts its own read of a response that the node has sent completely, and then ends the client's response normally. Delaying the head until the first result
 was tried, and took this from 19 of 5,505 responses to 0 of 12,161. No delay closes the race, because nothing tells the node that Caddy has finished its last read of the request, and the
 node's bytes are the same in both cases. A client sees the missing indexes, and the Java client repeats those lines. The race is inside the proxy, so no deterministic test can show it.
+A model acting as an independent reviewer checked this argument against the code.
 
 It failed `ReverseProxyTest.returnsOneResultForEachLineOfABatch` once more on a busy host, with 512 of 5,000 results. That case is now aborted if Caddy logs during the request that it closed its own connection.
 With a mock backend, a second reader found that message after all 344 of Caddy's truncations and after no intact response. It also hid 2.4% of the backend's own truncations, in which the race came first; the test has eight cases.
