@@ -12,7 +12,7 @@ A node learned tokens only by applying its log, or by a confirmed read. Both nee
 `OperatorTokenExchange` asks the connected nodes for newer operator tokens every second, and `OperatorTokenFile` keeps them over a restart. `force-recovery` asks once more, checks the token again, and
 gets 503 unless two other sites have replied. A forced recovery needs those sites anyway, and a request to a lone node would otherwise take effect once it reconnects. The operator's valid token now also works at an empty node.
 
-Cost: two small frames per pair of nodes and second, and one file sync per change of the settings, at most five per second. Both start at feature level 4. Before that, only the two connected sites are required.
+Cost: two small frames per pair of nodes and second, and one file sync per change of the settings, at most five per second. The file starts at feature level 4. Nodes that run 0.3.0 are not asked; a model acting as an independent reviewer pointed out that the others can be before the upgrade is finalized.
 
 ## What remains
 

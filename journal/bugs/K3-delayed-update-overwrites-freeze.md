@@ -22,15 +22,18 @@ The bound of a socket needs two ticks to pass a stall, so a client's next update
 
 Cost: of two updates of one account that wait through the same stall of over about 200 ms, as in one batch, the second gets 503. An update that waited gets 409 from a shard that is still activating level 4.
 
+An update of a pipelined HTTP/1.1 connection always carries its wait, and gets 503 after 4 s. A model acting as an independent reviewer proposed this: a node cannot see that a client has left while further
+requests precede the end of its input. The cost is that a pipeline with several updates of one account, or a backlog of over 4 s, gets 503 for some.
+
 ## What remains
 
 No fix is possible for a delay outside the node. Take two runs: in one a proxy holds an unfreeze until after the freeze, and in the other the
 client sends the same bytes after the freeze. The cluster receives the same input at the same times, and must apply the second. Only the client can
 tell them apart, with `If-Match`, or by repeating the unfreeze with its key until it has a response. Requiring either would break existing programs.
 
-Updates within 250 ms of each other, or 400 ms without a detected stall, count as concurrent. An update that waits over 1 s after a stall, or without one, behind earlier requests of its own connection counts from when it is read.
+Updates within 250 ms of each other, or 400 ms without a detected stall, count as concurrent. A line of a slowed batch counts from when it is read, because lines run in no defined order.
 
 ## Tests
 
-`StaleUpdateTest.datesAnUpdateBeforeTheEndOfAShortPause`, and in `OvertakenUpdateTest`, `refusesAnUpdateThatWaitedForAStalledNodeWhileAnotherWasApplied` and `protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead`.
+In `StaleUpdateTest`, `datesAnUpdateBeforeTheEndOfAShortPause`, `datesAPipelinedUpdateFromItsArrival` and `refusesAPipelinedUpdateThatWaitedBeyondItsTimeout`, and in `OvertakenUpdateTest`, `refusesAnUpdateThatWaitedForAStalledNodeWhileAnotherWasApplied` and `protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead`.
 The remainder has no test, because it would require two results for one input.
