@@ -7,8 +7,10 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -25,15 +27,20 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.sagaledger.transport.session.SegmentLimit;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Selects the epoll transport where its native library loads, and NIO elsewhere. */
 public final class EventLoops {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+    /** How long a loop runs queued tasks before it serves its sockets and timers. With Netty's 1 s, a busy loop would count as paused. */
+    private static final long MAX_TASK_BURST_MILLIS = 20;
 
     /** The kernel grants at most its own limit. With a smaller buffer, a pause of this process costs retransmissions. */
     private static final int DATAGRAM_BUFFER_BYTES = 4 << 20;
@@ -60,7 +67,18 @@ public final class EventLoops {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos));
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos)) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new SingleThreadIoEventLoop(
+                        this,
+                        executor,
+                        factory,
+                        Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(),
+                        MAX_TASK_BURST_MILLIS);
+            }
+        };
     }
 
     public static IoHandlerFactory createHandlerFactory() {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -37,6 +40,36 @@ class EventLoopsTest {
             channel.config().setAutoRead(true);
 
             assertThat(counter.result.get()).isEqualTo(DATAGRAM_COUNT);
+        } finally {
+            EventLoops.shutDownGroup(group);
+        }
+    }
+
+    @Test
+    void runsATimerWhileEachTaskQueuesAnother() throws Exception {
+        EventLoopGroup group = EventLoops.createGroup("api", 1);
+        try {
+            EventLoop loop = group.next();
+            var taskCount = new AtomicInteger();
+            var countAtTimer = new CompletableFuture<Integer>();
+            loop.execute(new Runnable() {
+                @Override
+                public void run() {
+                    if (taskCount.getAndIncrement() == 0) {
+                        var _ = loop.schedule(() -> countAtTimer.complete(taskCount.get()), 1, TimeUnit.MILLISECONDS);
+                    }
+                    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1);
+                    while (System.nanoTime() < endNanos) {
+                        Thread.onSpinWait();
+                    }
+                    if (!countAtTimer.isDone()) {
+                        loop.execute(this);
+                    }
+                }
+            });
+
+            // The loop reads its clock after every 64 tasks.
+            assertThat(countAtTimer.get()).isLessThanOrEqualTo(128);
         } finally {
             EventLoops.shutDownGroup(group);
         }
