@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -223,33 +224,81 @@ class CapacityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
     void admitsTheAccountsOfASmallParticipantAfterNineOthersHaveFlooded() {
         setCapacity(SMALL_HEAP);
-        for (int index = 0; index < 9; index++) {
-            Principal flooder = cluster.createParticipant("flooder-" + index, null);
-            Response response;
-            do {
-                response = cluster.submitRequest(
-                        flooder, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE));
-            } while (response instanceof Response.Account);
-            assertProblem(response, ErrorCode.CAPACITY_EXCEEDED);
+        createNineParticipants().forEach(this::floodAccounts);
+
+        assertThat(createAccounts(other, 10)).hasOnlyElementsOfType(Response.Account.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
+    void admitsTheAccountsOfASmallParticipantAfterNineOthersHaveFloodedForADayEach() {
+        setCapacity(SMALL_HEAP);
+        for (Principal flooder : createNineParticipants()) {
+            for (int hour = 0; hour < 24; hour += 2) {
+                floodAccounts(flooder);
+                cluster.advanceTime(Duration.ofHours(2).toMillis());
+            }
         }
 
-        List<Response> responses = Stream.generate(() -> cluster.submitRequest(
-                        other, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)))
-                .limit(10)
-                .toList();
+        List<Response> responses = createAccounts(other, 10);
 
         assertAll(() -> assertThat(responses).hasOnlyElementsOfType(Response.Account.class));
     }
 
-    /** The test reports the free space as the nodes do, with 160 bytes for each transfer. */
+    @Test
+    void admitsEveryAccountOfParticipantsThatFollowTheSizingRule() {
+        setCapacity(SMALL_HEAP);
+
+        // They leave a tenth of the heap free, which just exceeds the accounts of each.
+        for (Principal participant : createNineParticipants()) {
+            assertThat(createAccounts(participant, 105)).hasOnlyElementsOfType(Response.Account.class);
+        }
+    }
+
+    @Test
+    void admitsTheTransfersOfAnotherParticipantAfterAFloodOfADay() {
+        floodDisk(24);
+
+        assertThat(submitOtherTransfer()).isInstanceOf(Response.Transfer.class);
+    }
+
     @Test
     @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
-    void admitsTheTransfersOfAnotherParticipantAfterAFloodOfADay() {
+    void admitsTheTransfersOfAnotherParticipantAfterAFloodOfAWeek() {
+        floodDisk(7 * 24);
+
+        Response response = submitOtherTransfer();
+
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
+    }
+
+    private List<Principal> createNineParticipants() {
+        return IntStream.range(0, 9)
+                .mapToObj(index -> cluster.createParticipant("flooder-" + index, null))
+                .toList();
+    }
+
+    private List<Response> createAccounts(Principal principal, int count) {
+        return Stream.generate(() -> cluster.submitRequest(
+                        principal, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)))
+                .limit(count)
+                .toList();
+    }
+
+    private void floodAccounts(Principal flooder) {
+        Response response;
+        do {
+            response = createAccounts(flooder, 1).getFirst();
+        } while (response instanceof Response.Account);
+        assertProblem(response, ErrorCode.CAPACITY_EXCEEDED);
+    }
+
+    /** Reports the free space as the nodes do, with 160 bytes for each transfer. */
+    private void floodDisk(int hourCount) {
         long freeBytes = 10_000;
-        for (int hour = 0; hour < 24; hour += 2) {
+        for (int hour = 0; hour < hourCount; hour += 2) {
             setCapacity(new ShardCapacity(UNLIMITED, 0, freeBytes, UNLIMITED));
             String prefix = hour + "-";
             for (int index = 0;
@@ -261,11 +310,11 @@ class CapacityTest {
             }
             cluster.advanceTime(Duration.ofHours(2).toMillis());
         }
+    }
 
-        Response response = cluster.awaitResponse(
+    private Response submitOtherTransfer() {
+        return cluster.awaitResponse(
                 other, new CreateTransfer(SAME_SHARD_PAYEE, "key", PAYEE, 1, TIMEOUT_MILLIS, null, false, true));
-
-        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
     }
 
     private void setCapacity(ShardCapacity capacity) {

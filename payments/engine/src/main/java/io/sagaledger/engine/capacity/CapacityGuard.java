@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
+import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,15 @@ public final class CapacityGuard {
     /** The groups of this shard and those of all others then take two fifths, which is within a participant's half. */
     private static final int GROUP_HEAP_DIVISOR = 5;
 
+    /** The hours in two days. The daily history of an even load then never exceeds its recent history. */
+    private static final int DAILY_HISTORY_DIVISOR = 48;
+
+    /** The heap is nearly full when less than this fraction is free, which takes more than one flood. */
+    private static final int LOW_HEAP_DIVISOR = 5;
+
+    /** A participant's recent accounts may take this fraction of what remains free of a nearly full heap. */
+    private static final int RECENT_ACCOUNTS_DIVISOR = 8;
+
     private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
@@ -62,8 +72,10 @@ public final class CapacityGuard {
     private final GroupTable groups;
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
-    private final RecentHistory recentHistory = new RecentHistory();
-    private final RecentHistory recentRestrictions = new RecentHistory();
+    private final RecentHistory recentHistory = new RecentHistory(Duration.ofHours(1));
+    private final RecentHistory recentRestrictions = new RecentHistory(Duration.ofHours(1));
+    private final RecentHistory dailyHistory = new RecentHistory(Duration.ofDays(1));
+    private final RecentHistory recentAccounts = new RecentHistory(Duration.ofHours(1));
     private ShardCapacity capacity = ShardCapacity.UNLIMITED;
 
     public CapacityGuard(
@@ -108,7 +120,7 @@ public final class CapacityGuard {
                 // An account adds to every checkpoint.
                 Response.Problem problem = capacity.diskBytes() == 0
                         ? createDiskProblem("accounts")
-                        : checkAccount(principal, participantId);
+                        : checkNewAccount(principal, participantId);
                 yield problem != null && ledger.findAccount(creation.account()) == null ? problem : null;
             }
             case FencedWrite fenced
@@ -240,7 +252,34 @@ public final class CapacityGuard {
                         Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
     }
 
-    /** Checks a new account of {@code participantId}, or new limits of one. */
+    /** Checks a new account. Without the limit on recent ones, each further flood would at once halve what remains for the others. */
+    public Response.@Nullable Problem checkNewAccount(Principal principal, int participantId) {
+        long freeBytes = getFreePermanentBytes();
+        long recentBytes = recentAccounts.getBytes(participantId, context.getTimeMillis());
+        boolean exceedsGrowthLimit = recentBytes > 0
+                && freeBytes < capacity.heapBytes() / LOW_HEAP_DIVISOR
+                && !hasShare(principal, RECENT_ACCOUNTS_DIVISOR * recentBytes, freeBytes)
+                // Otherwise the heap is as large as the sizing rule demands.
+                && findMaxAccountBytes() >= freeBytes;
+        return exceedsGrowthLimit ? createMemoryProblem("accounts") : checkAccount(principal, participantId);
+    }
+
+    private long findMaxAccountBytes() {
+        long[] maxBytes = {0};
+        ledger.forEachAccountCount(
+                (participantId, _) -> maxBytes[0] = Math.max(maxBytes[0], getAccountBytes(participantId)));
+        return maxBytes[0];
+    }
+
+    /** Counts an account that passed {@link #checkNewAccount}. */
+    public void recordAccount(Principal principal, boolean hasLimits) {
+        if (context.getRules().limitsRecentGrowth() && !principal.isOperator()) {
+            recentAccounts.advanceTime(context.getTimeMillis());
+            recentAccounts.addBytes(principal.participantId(), ACCOUNT_BYTES + (hasLimits ? PROFILE_BYTES : 0));
+        }
+    }
+
+    /** Checks the share of {@code participantId} for a new account, or for new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
         long freeBytes = getFreePermanentBytes();
         return hasShare(principal, getAccountBytes(participantId), freeBytes)
@@ -262,7 +301,7 @@ public final class CapacityGuard {
                 : createMemoryProblem("recent refunds");
     }
 
-    /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */
+    /** Checks a write that adds history. A participant's share is measured over the last one to two hours, and as an average of two days. */
     public Response.@Nullable Problem checkHistory(Principal principal, int participantId) {
         recentHistory.advanceTime(context.getTimeMillis());
         return checkHistory(principal, participantId, 0);
@@ -270,7 +309,9 @@ public final class CapacityGuard {
 
     private Response.@Nullable Problem checkHistory(Principal principal, int participantId, long unappliedCount) {
         long unappliedBytes = unappliedCount * HISTORY_BYTES;
-        long ownBytes = recentHistory.getBytes(participantId, context.getTimeMillis());
+        long ownBytes = Math.max(
+                recentHistory.getBytes(participantId, context.getTimeMillis()),
+                dailyHistory.getBytes(participantId, context.getTimeMillis()) / DAILY_HISTORY_DIVISOR);
         return hasShare(principal, ownBytes + unappliedBytes, capacity.diskBytes() - unappliedBytes)
                 ? null
                 : createDiskProblem("history");
@@ -280,6 +321,10 @@ public final class CapacityGuard {
     public void recordTransfer(int participantId, int detailBytes) {
         if (context.getRules().countsRecentHistory()) {
             recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
+        }
+        if (context.getRules().limitsRecentGrowth()) {
+            dailyHistory.advanceTime(context.getTimeMillis());
+            dailyHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
         }
     }
 
@@ -342,6 +387,10 @@ public final class CapacityGuard {
         if (context.getRules().storesRestrictionKeys()) {
             recentRestrictions.writeTo(writer);
         }
+        if (context.getRules().limitsRecentGrowth()) {
+            dailyHistory.writeTo(writer);
+            recentAccounts.writeTo(writer);
+        }
     }
 
     public void restore(ByteReader reader) {
@@ -349,6 +398,10 @@ public final class CapacityGuard {
         recentHistory.restore(reader);
         if (context.getRules().storesRestrictionKeys()) {
             recentRestrictions.restore(reader);
+        }
+        if (context.getRules().limitsRecentGrowth()) {
+            dailyHistory.restore(reader);
+            recentAccounts.restore(reader);
         }
     }
 }

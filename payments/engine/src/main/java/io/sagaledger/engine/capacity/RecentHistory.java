@@ -3,25 +3,29 @@ package io.sagaledger.engine.capacity;
 import com.carrotsearch.hppc.IntLongHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.time.Duration;
 import java.util.Arrays;
 
-/** The history that each participant has added in the present and the previous hour of log time. */
+/** The bytes that each participant has added in the present and the previous window of log time. */
 final class RecentHistory {
-    private static final long WINDOW_MILLIS = 3_600_000;
-
+    private final long windowMillis;
     private long windowNumber;
     private IntLongHashMap currentBytes = new IntLongHashMap();
     private IntLongHashMap previousBytes = new IntLongHashMap();
 
+    RecentHistory(Duration window) {
+        windowMillis = window.toMillis();
+    }
+
     /** Changes nothing, because only the owner calls it for some writes. */
     long getBytes(int participantId, long timeMillis) {
-        long elapsedWindowCount = timeMillis / WINDOW_MILLIS - windowNumber;
+        long elapsedWindowCount = timeMillis / windowMillis - windowNumber;
         return (elapsedWindowCount < 1 ? previousBytes.get(participantId) : 0)
                 + (elapsedWindowCount < 2 ? currentBytes.get(participantId) : 0);
     }
 
     void advanceTime(long timeMillis) {
-        long elapsedWindowCount = timeMillis / WINDOW_MILLIS - windowNumber;
+        long elapsedWindowCount = timeMillis / windowMillis - windowNumber;
         if (elapsedWindowCount > 0) {
             windowNumber += elapsedWindowCount;
             previousBytes = elapsedWindowCount == 1 ? currentBytes : new IntLongHashMap();

@@ -228,6 +228,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a participant's share of a nearly full heap or disk also depends on how much it has recently added. */
+    public boolean limitsRecentGrowth() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether the notices for a credit endpoint count against the payers' participants that caused them. */
     public boolean chargesNoticesToPayers() {
         return isAtLeast(LEVEL_4);

@@ -106,7 +106,7 @@ final class AccountOperations {
                     "account id=" + request.account()
                             + " was created with a different currency, participant, opening_balance or limits"));
         }
-        problem = state.capacity.checkAccount(principal, ownerId);
+        problem = state.capacity.checkNewAccount(principal, ownerId);
         ApplyResult refusal = problem == null
                 ? state.quotaAllowances.checkQuota(ownerId, QuotaId.Resource.ACCOUNTS, 1)
                 : new ApplyResult.Ready(problem);
@@ -115,7 +115,10 @@ final class AccountOperations {
         }
         return switch (state.allowance.consumeAllowance(
                 new IssuanceClaim(request.currency(), request.openingBalance(), request.account()))) {
-            case GRANTED -> new ApplyResult.Ready(openAccount(principal, ownerId, request));
+            case GRANTED -> {
+                state.capacity.recordAccount(principal, !request.limits().equals(Limits.NONE));
+                yield new ApplyResult.Ready(openAccount(principal, ownerId, request));
+            }
             case PENDING -> new ApplyResult.Resubmit(true);
             case DENIED ->
                 new ApplyResult.Ready(Response.Problem.ofInvalidField(
