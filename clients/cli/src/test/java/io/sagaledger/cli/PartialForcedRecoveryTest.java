@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,44 +27,102 @@ class PartialForcedRecoveryTest {
     /** The mock closes the connection instead. */
     private static final int NO_RESPONSE = 0;
 
-    private final Queue<Integer> forceStatuses = new ArrayDeque<>();
+    private final Queue<Integer> forceStatuses = new ConcurrentLinkedQueue<>();
+    private volatile boolean lapses;
+
+    /** The {@code Authorization} header that the recovery makes invalid. */
+    private volatile String lostAuthorization = "";
+
+    @TempDir
+    Path directory;
+
+    private HttpServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        assertThat(Main.executeCommand("init", "--directory=" + directory)).isZero();
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
+        server.start();
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
 
     @ParameterizedTest
     @CsvSource({"200,200,0", "200,503,3", "503,200,3", "503,503,1", "200,0,4", "0,503,4"})
-    void exitsWith1OnlyIfNoNodeCanHaveBeenForced(
-            int firstStatus, int secondStatus, int expectedExitCode, @TempDir Path directory) throws IOException {
+    void exitsWith1OnlyIfNoNodeCanHaveBeenForced(int firstStatus, int secondStatus, int expectedExitCode) {
         forceStatuses.addAll(List.of(firstStatus, secondStatus));
-        assertThat(Main.executeCommand("init", "--directory=" + directory)).isZero();
-        HttpServer server = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
-        server.start();
-        try {
-            int exitCode = Main.executeCommand(
-                    "cluster",
-                    "force-recovery",
-                    "--accept-data-loss",
-                    "--cluster=" + directory,
-                    "--url=http://127.0.0.1:" + server.getAddress().getPort());
 
-            assertThat(exitCode).isEqualTo(expectedExitCode);
-            assertThat(forceStatuses).isEmpty();
-        } finally {
-            server.stop(0);
-        }
+        assertThat(Main.executeCommand(createArguments())).isEqualTo(expectedExitCode);
+        assertThat(forceStatuses).isEmpty();
+    }
+
+    @Test
+    void reportsNoSuccessIfTheRequestLapses() {
+        lapses = true;
+        forceStatuses.addAll(List.of(200, 200));
+
+        assertThat(CommandOutput.captureOutput(4, createArguments("--retry-timeout-s=1")))
+                .doesNotContain("Forced");
+    }
+
+    @Test
+    void reportsLostControlsWithTheInitialTokenIfTheRecoveryLosesItsOwn() throws IOException {
+        lostAuthorization = "Bearer rotated";
+        forceStatuses.addAll(List.of(200, 200));
+        var command = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName());
+        command.command().addAll(List.of(createArguments()));
+        command.environment().put("SAGALEDGER_TOKEN", "rotated");
+
+        assertThat(command.redirectErrorStream(true).start().getInputStream())
+                .asString(UTF_8)
+                .contains(
+                        "Forced the recovery of shards [0] on s1n1",
+                        "lost this command's token",
+                        "since 2027-02-01T00:00:09Z");
+    }
+
+    private String[] createArguments(String... options) {
+        return Stream.concat(
+                        Stream.of(
+                                "cluster",
+                                "force-recovery",
+                                "--accept-data-loss",
+                                "--cluster=" + directory,
+                                "--url=http://127.0.0.1:" + server.getAddress().getPort()),
+                        Stream.of(options))
+                .toArray(String[]::new);
     }
 
     private void serveRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
+            boolean recovered = forceStatuses.isEmpty() && !lapses;
             int status = path.endsWith("/force-recovery") ? forceStatuses.remove() : 200;
             if (status == NO_RESPONSE) {
                 return;
             }
-            String body = path.equals("/v1/cluster")
-                    ? """
-                    {"moves":[],"nodes":[{"id":"s1n1","host":"127.0.0.1","api_port":%1$d},{"id":"s2n1","host":"127.0.0.1","api_port":%1$d}]}""".formatted(exchange.getLocalAddress().getPort())
-                    : "{\"blocked_shards\":[0]}";
-            exchange.sendResponseHeaders(path.startsWith("/v1/cluster") || path.equals("/readyz") ? status : 403, 0);
+            String body = switch (path) {
+                case "/v1/cluster" -> """
+                    {"moves":[],"nodes":[{"id":"s1n1","host":"127.0.0.1","api_port":%1$d},{"id":"s2n1","host":"127.0.0.1","api_port":%1$d}]}""".formatted(exchange.getLocalAddress().getPort());
+                case "/v1/audit" -> """
+                    {"currencies":{},"losses":{"gaps":[{"shard":0,"start":"2027-02-01T00:00:09Z","end":"2027-02-01T01:00:00Z"}]}}""";
+                case "/v1/participants" -> "{\"participants\":[]}";
+                default -> "{\"blocked_shards\":%1$s,\"recovering_shards\":%1$s}".formatted(recovered ? "[]" : "[0]");
+            };
+            if (recovered
+                    && lostAuthorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+                status = 401;
+                body = "{\"code\":\"unauthorized\"}";
+            }
+            exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
     }

@@ -289,6 +289,7 @@ public final class ClusterCommand {
             ClusterApi.Placement placement = client.getPlacement();
             List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
+            var progress = new ForcedRecoveryProgress(List.of(client, initialClient));
             List<String> refusals = new ArrayList<>();
             boolean outcomeUnknown = false;
             for (ClusterApi.Node node : nodes) {
@@ -318,17 +319,21 @@ public final class ClusterCommand {
                         continue;
                     }
                     forcedShards.addAll(shards);
-                    System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
+                    progress.addNode(node, shards);
                 }
             }
             refusals.forEach(refusal -> System.err.println("Not forced: " + refusal));
             if (!forcedShards.isEmpty()) {
+                // By default, this exceeds the 10 s of silence after which the request lapses.
+                outcomeUnknown |= !progress.awaitRecoveries(
+                        connection.createConfig().retryTimeout().multipliedBy(2));
                 placement.moves().stream()
                         .filter(move -> move.switched() && forcedShards.contains(move.shard()))
                         .forEach(move -> System.out.printf(
                                 "The recovery omits the replica of shard %d on %s, which is the source of an unfinished move.%n",
                                 move.shard(), move.source()));
-                LostControlsReport.printReport(connection.createConfig(), forcedShards);
+                LostControlsReport.printReport(
+                        List.of(connection.createConfig(), connection.createInitialTokenConfig()), forcedShards);
             } else if (refusals.isEmpty() && !outcomeUnknown) {
                 System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
             }

@@ -4,6 +4,8 @@ import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.SagaledgerException;
+import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,23 +24,40 @@ final class LostControlsReport {
 
     private LostControlsReport() {}
 
-    static void printReport(ClientConfig config, Set<Integer> forcedShards) throws InterruptedException {
+    /** Reads the details with the first of {@code configs} whose token is valid, because the recovery can have lost a rotation. */
+    static void printReport(List<ClientConfig> configs, Set<Integer> forcedShards) throws InterruptedException {
         System.out.println(
                 "Recent token revocations, suspensions, freezes, closures, limits and quotas may be lost. Repeat them now.");
-        try (SagaledgerClient client = new SagaledgerClient(config)) {
-            System.out.print(client.getAudit(false)
-                    .thenCombine(
-                            client.listParticipants(),
-                            (audit, participants) ->
-                                    formatAccountControls(audit, forcedShards) + formatTokens(participants))
-                    .get(TIMEOUT_SECONDS, TimeUnit.SECONDS));
-        } catch (ExecutionException | TimeoutException _) {
-            System.out.println(
-                    "Not every shard serves yet. Once all do, 'sagaledger audit' shows the times whose writes are lost, "
-                            + "and 'sagaledger participant list' the valid tokens.");
-        }
+        System.out.print(readDetails(configs, forcedShards));
         System.out.println("Run 'sagaledger operator list' to see which operators' tokens are valid.");
         System.out.println("Run 'sagaledger audit --deep' to see which transfers were lost.");
+    }
+
+    private static String readDetails(List<ClientConfig> configs, Set<Integer> forcedShards)
+            throws InterruptedException {
+        String tokenWarning = "";
+        for (ClientConfig config : configs) {
+            try (SagaledgerClient client = new SagaledgerClient(config)) {
+                return tokenWarning
+                        + client.getAudit(false)
+                                .thenCombine(
+                                        client.listParticipants(),
+                                        (audit, participants) ->
+                                                formatAccountControls(audit, forcedShards) + formatTokens(participants))
+                                .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            } catch (ExecutionException | TimeoutException exception) {
+                if (!(exception.getCause() instanceof SagaledgerException problem)
+                        || problem.getStatus() != HttpURLConnection.HTTP_UNAUTHORIZED) {
+                    break;
+                }
+                tokenWarning =
+                        "The recovery has lost this command's token. Use one from before its creation, and rotate that again.%n"
+                                .formatted();
+            }
+        }
+        return tokenWarning
+                + "Once every shard serves, 'sagaledger audit' shows the times whose writes are lost, and 'sagaledger participant list' the valid tokens.%n"
+                        .formatted();
     }
 
     static String formatAccountControls(Audit audit, Set<Integer> forcedShards) {
