@@ -1,7 +1,7 @@
 # K5: What a forced recovery loses without a repair
 
 Admitted in [transfer-groups.md](../transfer-groups.md), [channel-reconciliation.md](../channel-reconciliation.md), [loss-repair.md](../loss-repair.md) and
-[event-cursors.md](../event-cursors.md). Each of the six parts was reproduced. Two are fixed, the issuance cap is fixed but for a short interval, and three have expected failures in `UnrepairedLossTest`.
+[event-cursors.md](../event-cursors.md). Each of the six parts was reproduced. Two are fixed, the issuance cap is fixed but for one case, and three have expected failures in `UnrepairedLossTest`.
 
 ## An old cursor skips events (fixed)
 
@@ -12,8 +12,7 @@ A newer cursor went unchecked after some deletions; see [F94](F94-deletion-disab
 
 ## Three parts that no fix can remove
 
-In each, a run with the lost write and a run without it leave the same bytes on every remaining disk, so no recovery can treat them differently. Recording
-every write on a second shard would only move the limit, because a forced recovery can roll back that shard too.
+A forced recovery follows the loss of three disks, which can be all that hold a committed write. An archive gets a write only after its commit, and nothing makes the absent disks return.
 
 | Part | Test | Way out |
 |---|---|---|
@@ -21,10 +20,17 @@ every write on a second shard would only move the limit, because a forced recove
 | A bank that was asked to approve a wholly lost transfer gets no `cancel` | `cancelsTheApprovalRequestOfALostTransfer` | The bank reads or retries each transfer of that interval that has no outcome. |
 | A group is partly paid after its coordinator lost it | `paysAllLegsOrNoneOfAGroupThatItsCoordinatorLost` | A retry with its key pays the rest. |
 
-The surviving leg of a group shows that others existed, but not their terms, and reversing it would debit a payee that was told `credited`.
+**A transfer within one shard, and an approval request.** Neither need leave a trace on another shard: a payer's approval precedes the first one, and the lookup that precedes a payee's can be lost with it. Take a run with such a transfer, and one in which its client never sent it.
+The two remaining replicas have received neither, so every remaining disk has the same bytes in both runs. The transfer's id, key, payer and amount exist only at its client and its bank. A recovery that listed or cancelled it
+in the first run would do so in the second. Recording every write on a second shard would only move the limit, because the same three sites can hold that record.
+
+**A group that its coordinator lost.** The other legs' payers, payees and amounts were only in the lost entries. The surviving leg has a 64-bit hash of them, which many requests share. Storing all terms with each leg would not suffice either.
+Let the lost interval also contain the deposit that funded a lost leg, and let the surviving leg's payee withdraw its money. Paying the lost leg then overdraws its payer, and reversing the surviving one overdraws its payee, so no state with all
+legs or none is reachable. Only the bank has both the terms and the funds, and its retry pays the rest.
+
 A group whose coordinator lost only the commit no longer expires during the reconciliation; see [F23](F23-credited-transfer-is-compensated.md).
 
-## The issuance cap is inexact (fixed, but for a short interval)
+## The issuance cap is inexact (fixed, but for one case)
 
 The control shard lost a grant and made it again, so more than 2^53 - 1 of a currency could be issued. A shard that lost a grant lowered the cap for good. Nothing is
 granted until a shard has issued 2^52 divided by the shard count, which is 7.5 x 10^13 minor units with 60 shards.
@@ -33,8 +39,13 @@ No running totals are needed, because the pool is the cap less what the shards h
 generation. Each shard discards its allowance and reports that sum. A shard that has borrowed asks for the recount too, because the control shard may have lost the whole pool.
 In a currency with a pool, deposits then wait until every shard has answered. `IssuanceRecoveryTest` covers it.
 
-A shard that has lost its answer to a recall can use that allowance until the recount reaches it (`usesNoReturnedAllowanceBeforeTheRecount` is expected to fail). Its state is that of a shard
-that was never recalled, so closing the interval would make the deposits of every currency wait for the control shard after each recovery. That was not built.
+A shard that had lost its answer to a recall could use that allowance until the recount reached it. Its state is that of a shard that was never recalled, so after its forced recovery it issues nothing, in any currency, until it has reconciled
+with the control shard. After a loss it also waits for that shard's snapshot of the settings, which now follows the recounts. Deposits and opening balances on a recovered shard therefore wait while the control shard is unavailable.
+The test is `usesNoReturnedAllowanceBeforeTheRecount`.
+
+One case remains: the control shard has lost the recall too, and the borrower has not reported yet (`usesNoReturnedAllowanceBeforeTheBorrowerHasReconciled` is expected to fail). Take that run, and one without the borrower's deposit. The recalled shard and
+the control shard have the same bytes in both, and only the borrower, which can be any shard, differs. A deposit must be refused in the first run, so it must wait in both until every shard has reported. No fix can keep the cap exact without that wait.
+With it, one unavailable shard would stop all deposits after every forced recovery, which is [F85](F85-unreconciled-peer-delays-timers.md) again, and is worse than an excess that needs a currency near its cap. It was not built.
 
 ## A lost credit is listed instead of repeated (fixed)
 

@@ -178,6 +178,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.SettingsSnapshot(Settings snapshot) -> {
                 new SuspensionBarrier(state).onSettingsSnapshot(snapshot);
                 state.settings.applySnapshot(snapshot);
+                state.allowance.onSettingsSnapshot();
             }
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.RepeatCredit(Losses.Transfer credit) -> creditRepeater.applyRequest(credit);

@@ -72,17 +72,64 @@ class IssuanceRecoveryTest {
         assertThat(readIssuedAmount()).isEqualTo(Money.MAX_AMOUNT);
     }
 
+    /** Shard 1 gets a deposit before its resumption, and after each message of the control shard. */
     @Test
-    @ExpectedToFail(value = "K5", withExceptions = MultipleFailuresError.class)
     void usesNoReturnedAllowanceBeforeTheRecount() {
         Runnable rollback = cluster.prepareRollback(1);
         issueAmount(PAYER, BORROWED_AMOUNT);
-        rollback.run();
+        forceRecovery(rollback);
+
+        issueAmount(PAYEE, 101);
+        resumeChannels();
+        do {
+            cluster.submitRequest(new CreateAccount(PAYEE, "EUR", null, 101, Limits.NONE));
+        } while (cluster.deliverMessage(CONTROL_SHARD));
+        cluster.deliverAllMessages();
+        assertThat(readIssuedAmount()).isEqualTo(BORROWED_AMOUNT);
+
+        issueAmount(PAYEE, 100);
+        assertThat(readIssuedAmount()).isEqualTo(Money.MAX_AMOUNT);
+    }
+
+    @Test
+    void issuesAfterAResumptionWithoutALoss() {
+        forceRecovery(cluster.prepareRollback(1));
+
+        applyResumption();
+        issueAmount(PAYEE, 100);
+
+        assertThat(readIssuedAmount()).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = MultipleFailuresError.class)
+    void usesNoReturnedAllowanceBeforeTheBorrowerHasReconciled() {
+        Runnable controlRollback = cluster.prepareRollback(CONTROL_SHARD);
+        Runnable shardRollback = cluster.prepareRollback(1);
+        issueAmount(PAYER, BORROWED_AMOUNT);
+        controlRollback.run();
+        forceRecovery(shardRollback);
+        resumeChannels();
 
         issueAmount(PAYEE, 101);
 
         long issuedAmount = readIssuedAmount();
         assertAll(() -> assertThat(issuedAmount).isEqualTo(BORROWED_AMOUNT));
+    }
+
+    private void forceRecovery(Runnable rollback) {
+        rollback.run();
+        cluster.applyEntry(
+                1, replica -> replica.machine.getChannelReconciler().awaitPeer(CONTROL_SHARD, cluster.getEpoch()));
+    }
+
+    private void resumeChannels() {
+        cluster.reconcileShards(1, CONTROL_SHARD);
+        applyResumption();
+    }
+
+    private void applyResumption() {
+        cluster.applyEntry(1, replica -> replica.machine.getChannelReconciler().applyResumption(CONTROL_SHARD));
     }
 
     private void issueAmount(long account, long amount) {

@@ -42,6 +42,12 @@ public final class IssuanceAllowance {
     /** The currencies whose pools have granted something to this shard. */
     private final Set<String> borrowedCurrencies = new TreeSet<>();
 
+    /** Whether the channels with the control shard are suspended since a forced recovery, which can have lost the return of an allowance. */
+    private boolean awaitsResumption;
+
+    /** Whether those channels had a loss, and the control shard's recounts have yet to arrive. */
+    private boolean awaitsRecounts;
+
     public IssuanceAllowance(MachineContext context) {
         this.context = context;
     }
@@ -53,6 +59,9 @@ public final class IssuanceAllowance {
 
     /** Consumes allowance for {@code claim}, or starts to borrow it. */
     public Outcome consumeAllowance(IssuanceClaim claim) {
+        if ((awaitsResumption || awaitsRecounts) && claim.amount() > 0) {
+            return Outcome.PENDING;
+        }
         expireDecisions();
         Decision decision = decisions.remove(claim);
         if (decision != null) {
@@ -100,7 +109,17 @@ public final class IssuanceAllowance {
 
     /** Follows a reset of the channels with the control shard. */
     public void requestRecounts() {
+        awaitsRecounts |= awaitsResumption;
         borrowedCurrencies.forEach(currency -> sendToPool(new Message.RecountRequest(currency)));
+    }
+
+    public void setAwaitsResumption(boolean awaitsResumption) {
+        this.awaitsResumption = awaitsResumption;
+    }
+
+    /** After a reset of the channels, the control shard's snapshot of the settings follows its recounts. */
+    public void onSettingsSnapshot() {
+        awaitsRecounts = false;
     }
 
     public void applyRecall(String currency) {
@@ -129,12 +148,16 @@ public final class IssuanceAllowance {
     }
 
     /** Writes what level 4 adds to {@link #writeTo}. */
-    public void writeBorrowedCurrencies(ByteWriter writer) {
+    public void writeRecountState(ByteWriter writer) {
         writer.writeList(borrowedCurrencies, (currency, target) -> target.writeString(currency));
+        writer.writeBoolean(awaitsResumption);
+        writer.writeBoolean(awaitsRecounts);
     }
 
-    public void restoreBorrowedCurrencies(ByteReader reader) {
+    public void restoreRecountState(ByteReader reader) {
         borrowedCurrencies.addAll(reader.readList(ByteReader::readString));
+        awaitsResumption = reader.readBoolean();
+        awaitsRecounts = reader.readBoolean();
     }
 
     public void writeTo(ByteWriter writer) {

@@ -284,6 +284,8 @@ public final class PaymentReconciler implements ChannelReconciler {
     public void awaitPeer(int peerShard, long generation) {
         if (defersAborts() && !involvesControlShard(peerShard)) {
             state.awaitedPeers.addPeer(peerShard, generation);
+        } else if (context.getRules().recountsIssuance() && isControlShard(peerShard)) {
+            state.allowance.setAwaitsResumption(true);
         }
     }
 
@@ -294,6 +296,9 @@ public final class PaymentReconciler implements ChannelReconciler {
 
     @Override
     public void applyResumption(int peerShard) {
+        if (isControlShard(peerShard)) {
+            state.allowance.setAwaitsResumption(false);
+        }
         if (isAwaited(peerShard)) {
             state.awaitedPeers.removePeer(peerShard, () -> {
                 var aborts = new DeferredAborts(state);
@@ -313,8 +318,15 @@ public final class PaymentReconciler implements ChannelReconciler {
     public void applyChannelReset(int peerShard) {
         state.losses.setReconciling(peerShard, false);
         if (isControlShard(context.getShard())) {
+            // The snapshot ends the peer's wait for recounts. Earlier levels have none, and sent it first.
+            boolean sendsRecounts = context.getRules().recountsIssuance();
+            if (sendsRecounts) {
+                state.getIssuancePools().forEach(pool -> pool.forgetShard(peerShard));
+            }
             context.sendMessage(peerShard, new Message.SettingsSnapshot(state.settings.getSettings()));
-            state.getIssuancePools().forEach(pool -> pool.forgetShard(peerShard));
+            if (!sendsRecounts) {
+                state.getIssuancePools().forEach(pool -> pool.forgetShard(peerShard));
+            }
         } else if (isControlShard(peerShard)) {
             state.allowance.forgetPendingClaims();
             state.allowance.requestRecounts();

@@ -261,7 +261,7 @@ public final class MachineState {
             peerLead.writeTo(writer);
         }
         if (context.getRules().recountsIssuance()) {
-            allowance.writeBorrowedCurrencies(writer);
+            allowance.writeRecountState(writer);
             getIssuancePools().forEach(pool -> pool.writeRecount(writer));
         }
     }
@@ -321,7 +321,7 @@ public final class MachineState {
                 state.peerLead.restore(reader);
             }
             if (state.context.getRules().recountsIssuance()) {
-                state.allowance.restoreBorrowedCurrencies(reader);
+                state.allowance.restoreRecountState(reader);
                 state.getIssuancePools().forEach(pool -> pool.restoreRecount(reader));
             }
         }
