@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 
 /** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
 public final class MachineContext {
+    /** Exceeds the average rate of one shard. A sequence times the number of shards still fits a long. */
+    public static final long SEQUENCES_PER_MILLISECOND = 512;
+
     private final SagaConfig config;
     private final Consumer<Effect> effects;
     private final KeyHasher keyHasher;

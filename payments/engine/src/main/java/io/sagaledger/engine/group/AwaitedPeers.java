@@ -107,11 +107,15 @@ public final class AwaitedPeers {
     }
 
     public void deferMessage(GroupMessage message) {
+        appendMessage(message);
+        context.getStateHash()
+                .add(message.groupId().sequence(), message.groupId().shard());
+    }
+
+    private void appendMessage(GroupMessage message) {
         messagesByGroupId
                 .computeIfAbsent(message.groupId(), _ -> new ArrayList<>())
                 .add(message);
-        context.getStateHash()
-                .add(message.groupId().sequence(), message.groupId().shard());
     }
 
     public boolean containsMessages(TransferId groupId) {
@@ -149,7 +153,7 @@ public final class AwaitedPeers {
             target.writeBytes(query.getValue().toByteArray());
         });
         writer.writeList(
-                messagesByGroupId.values(), (messages, target) -> target.writeList(messages, GroupMessage::writeTo));
+                messagesByGroupId.values().stream().flatMap(List::stream).toList(), GroupMessage::writeTo);
     }
 
     public void restore(ByteReader reader) {
@@ -164,7 +168,7 @@ public final class AwaitedPeers {
                 .forEach(abort -> groupAbortsBySequence.put(abort.getKey(), abort.getValue()));
         reader.readList(source -> Map.entry(source.readVarLong(), BitSet.valueOf(source.readBytes())))
                 .forEach(query -> queriedShardsBySequence.put(query.getKey(), query.getValue()));
-        reader.readList(source -> source.readList(message -> GroupMessage.readBody(message.readByte(), message)))
-                .forEach(messages -> messagesByGroupId.put(messages.getFirst().groupId(), new ArrayList<>(messages)));
+        reader.readList(source -> GroupMessage.readBody(source.readByte(), source))
+                .forEach(this::appendMessage);
     }
 }

@@ -4,8 +4,6 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.GroupMessage;
-import io.sagaledger.engine.saga.Saga;
-import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -39,14 +37,16 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
     }
 
     /** Returns whether {@code saga} is a leg that can have voted in entries which a forced recovery has lost. Only its coordinator may then expire it. */
-    public boolean mayHaveVoted(Saga saga) {
+    public boolean mayHaveVoted(TransferRecord saga) {
         long generation = awaitedPeers.getGeneration();
-        if (generation == 0 || !saga.getDefinition().isLeg()) {
+        GroupMembership group =
+                generation == 0 ? null : saga.getDetails().attributes().group();
+        if (group == null) {
             return false;
         }
         // A lost branch starts its legs again with new ids, so only the deadline shows that its group is older.
-        return saga.getSequence() <= generation * MachineState.SEQUENCES_PER_MILLISECOND
-                || (getMembership(saga).groupId().shard() != context.getShard()
+        return saga.getSequence() <= generation * MachineContext.SEQUENCES_PER_MILLISECOND
+                || (group.groupId().shard() != context.getShard()
                         && saga.getDeadlineMillis()
                                 <= generation + CreateTransfer.MAX_TIMEOUT_MILLIS + CreditWindow.TIME_MARGIN_MILLIS);
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.RefundTotalRecord;
 import io.sagaledger.engine.history.TimeSearch;
@@ -52,7 +53,7 @@ final class RefundQueries {
      */
     private long findMinTotalMillis(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {
         long originalGeneration = generations.getGeneration(original.shard());
-        boolean spansRecovery = original.sequence() <= originalGeneration * MachineState.SEQUENCES_PER_MILLISECOND
+        boolean spansRecovery = original.sequence() <= originalGeneration * MachineContext.SEQUENCES_PER_MILLISECOND
                 && creditedAtMillis >= originalGeneration;
         long minMillis = creditedAtMillis - CreditWindow.TIME_MARGIN_MILLIS;
         return spansRecovery ? Long.MIN_VALUE : state.losses.findEarliestMillis(minMillis, minMillis);

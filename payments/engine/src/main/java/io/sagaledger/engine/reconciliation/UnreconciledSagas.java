@@ -1,5 +1,6 @@
 package io.sagaledger.engine.reconciliation;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
@@ -93,7 +94,7 @@ record UnreconciledSagas(MachineState state, long generation) {
     }
 
     boolean precedesGeneration(TransferId id) {
-        return id.sequence() <= generation * MachineState.SEQUENCES_PER_MILLISECOND;
+        return id.sequence() <= generation * MachineContext.SEQUENCES_PER_MILLISECOND;
     }
 
     /** Returns the shards that can know more of {@code saga} than this one. */

@@ -61,9 +61,6 @@ import java.util.function.Consumer;
 public final class MachineState {
     private static final int FORMAT_VERSION = 3;
 
-    /** Exceeds the average rate of one shard. A sequence times the number of shards still fits a long. */
-    public static final long SEQUENCES_PER_MILLISECOND = 512;
-
     public final MachineContext context;
     public final PageCopier pageCopier;
     public final Ledger ledger = new Ledger();
@@ -182,7 +179,7 @@ public final class MachineState {
         if (!context.getRules().skipsLostIdentifiers()) {
             return;
         }
-        long lastSkipped = generation * SEQUENCES_PER_MILLISECOND;
+        long lastSkipped = generation * MachineContext.SEQUENCES_PER_MILLISECOND;
         losses.addLostSequences(new SequenceRange(sagas.getLastSequence() + 1, lastSkipped));
         sagas.skipSequencesThrough(lastSkipped);
         refunds.skipVersionsThrough(lastSkipped);
