@@ -84,6 +84,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} holds committed writes that the cluster lost"
+      - alert: SagaledgerLogTailAbandoned
+        expr: sagaledger_abandoned_tails > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds writes that the cluster lost if two machines were restored from snapshots"
       - alert: SagaledgerClockWrong
         expr: abs(sagaledger_clock_error_seconds) > 2
         for: 1m

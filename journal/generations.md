@@ -29,7 +29,7 @@ The price of the jump is that epochs grow from one byte to six in the records th
 
 - The commit index is volatile. A restarted replica could not tell an abandoned acknowledged write from the uncommitted tail that every
   power loss leaves, and would have truncated it without a report. Each node now records its commit points every 200 ms, and nothing waits
-  for that. Entries from the last 200 ms before a crash can still be dropped without a report.
+  for that. Entries from the last 200 ms before a crash are [kept in another way](bugs/K4-last-entries-are-truncated.md).
 - A replica accepts a slice that ends below its checkpoint without comparing it. Before the first entry of a generation commits there is no
   lineage, so such a replica could have acknowledged that entry without having it. `GenerationTracker.checkSlice` covers that time.
 - `absent + lost + min(1, unverified) <= 2` adds exactly one case to the two older rules: one absent site, no lost disk, and at least two

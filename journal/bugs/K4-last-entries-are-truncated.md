@@ -28,11 +28,25 @@ The first term now says so: it is rounded up to a multiple of 128, and a forced 
 After a forced recovery, a replica is also set aside for entries that nobody was told of. A generation that 0.3.0 started counts as forced in half of the cases, because that release
 records nowhere whether it was. A restore is not affected: its term is that of the checkpoint, so no entry follows a jump and the lineage stays empty.
 
-## What remains
+## Two machines that are rolled back
 
-A generation that was not forced loses a write only if two machines were rolled back together with their disk witnesses. The last 200 ms then go unreported. The returning
-replica has a tail without a commit record, exactly as after a power loss that lost nothing, so only the first two options above could report it.
+A generation that was not forced loses a write only if one site is absent and two machines were rolled back together with their disk witnesses. The returning replica then has a
+tail without a commit record, and overwrote it without a report.
 
-## Test
+No rule can report exactly these writes. Take two runs in which A leads, appends an entry, sends it to B and C, and loses power before any reply arrives.
 
-`GenerationTest.fencesReplicaThatCrashedDirectlyAfterALostCommit`. For what remains, `fencesReplicaThatCrashedDirectlyAfterACommitThatTwoRollbacksLost` is expected to fail.
+1. The frames are lost. B and C reboot.
+2. B and C store the entry and get A's acknowledgement. Each then knows three copies, and applies the entry. Both return from snapshots that were taken before it arrived.
+
+All five sites have the same bytes in both runs, and only the second has committed the entry. So B to E cannot avoid the loss unless they also wait for A in the first run, and the
+guarantees promise that they resume there. For the same reason, A reports the entry in both runs or in neither.
+
+It now does so in both. Before a replica joins a generation that lacks its tail, it writes those entries to an `abandoned-tail-` file, and logs their times. `sagaledger_abandoned_tails` raises
+a warning until the operator, who knows whether machines were restored, deletes the file. The replica is not rebuilt, and accepts no entry of the generation until the file is durable.
+
+The cost is that warning after most power losses under load from which one site returns late, and one file sync per shard before that site catches up. The write is still missing from the ledger, as the guarantees state.
+
+## Tests
+
+In `GenerationTest`: `fencesReplicaThatCrashedDirectlyAfterALostCommit`, `keepsTheLastCommitThatTwoRollbacksLost` and `overwritesNoTailBeforeItsCopyIsDurable`.
+`FencedReplicaScenarioTest.savesTheTailThatARecoveryAfterRebootsLacksAndKeepsTheReplica` checks the file.

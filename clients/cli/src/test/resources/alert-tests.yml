@@ -186,6 +186,15 @@ tests:
         eval_time: 10m
         exp_samples: []
       - {expr: *ReplicaSetAside, eval_time: 10m10s, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+  - name: the tail of a log is abandoned
+    interval: 10s
+    input_series:
+      - {series: 'sagaledger_abandoned_tails{instance="a"}', values: 0x60 1x120}
+    promql_expr_test:
+      - expr: &LogTailAbandoned count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerLogTailAbandoned", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *LogTailAbandoned, eval_time: 10m10s, exp_samples: [{labels: '{instance="a"}', value: 1}]}
   - name: a clock is behind
     interval: 10s
     input_series:

@@ -281,6 +281,16 @@ public final class ConsensusNode implements ConsensusCommands {
         fenceHandler = handler;
     }
 
+    /** Sets who saves an abandoned tail. Its replica joins the new generation only after {@link #onTailSaved}. The handler must not re-enter. */
+    public void setTailHandler(Consumer<AbandonedTail> handler) {
+        node.tailHandler = handler;
+    }
+
+    /** Reports that {@code tail} has a durable copy. */
+    public void onTailSaved(AbandonedTail tail) {
+        runIfHosted(tail.group(), replica -> replica.getState().generations.onTailSaved(tail));
+    }
+
     /** Changes the member nodes at other sites. If the local replica has moved, call {@link #removeGroup} instead. */
     public void setMembers(int group, int[] members) {
         RaftReplica replica = replicas.get(group);

@@ -1,6 +1,7 @@
 package io.sagaledger.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the {@link Lineage} of one replica, and detects when a newer generation has abandoned entries that it committed. */
 final class GenerationTracker {
@@ -12,6 +13,12 @@ final class GenerationTracker {
     private long searchedIndex;
     /** The generation that fenced this replica, or 0. */
     private long fencingGeneration;
+
+    /** The last entry of the latest {@link AbandonedTail} that was reported. */
+    private @Nullable EntryId reportedTailEnd;
+
+    /** The last entry of the latest {@link AbandonedTail} that has a durable copy. */
+    private @Nullable EntryId savedTailEnd;
 
     GenerationTracker(RaftState state, CommitRecord stored) {
         this.state = state;
@@ -44,13 +51,43 @@ final class GenerationTracker {
     void observeLineage(Lineage received) {
         if (received.getGeneration() > lineage.getGeneration()) {
             checkEntry(received, getCommittedId());
-            if (received.mayHaveLostTail(log.getLastId())) {
-                fencingGeneration = received.getGeneration();
-            }
-            if (!isFenced()) {
+            if (!isFenced()
+                    && received.findForkAfter(log.getLastId())
+                            .map(fork -> checkTail(fork, received.getGeneration()))
+                            .orElse(true)) {
                 lineage = received;
             }
         }
+    }
+
+    /**
+     * Returns whether the entries that {@code fork} lacks may be overwritten. After a forced recovery they count as committed, and
+     * {@code newestGeneration} fences this replica. After any other they need a durable copy first.
+     */
+    private boolean checkTail(Lineage.Fork fork, long newestGeneration) {
+        EntryId last = log.getLastId();
+        if (!fork.mayHaveLostTail(last)) {
+            return true;
+        }
+        long committedIndex = getCommittedId().index();
+        if (Generations.isForced(fork.generation()) || committedIndex == last.index()) {
+            fencingGeneration = newestGeneration;
+            return false;
+        }
+        if (last.equals(savedTailEnd) || fork.generation() <= lineage.getGeneration()) {
+            return true;
+        }
+        if (!last.equals(reportedTailEnd)) {
+            reportedTailEnd = last;
+            long keptIndex = log.contains(fork.base()) ? fork.base().index() : committedIndex;
+            state.node.tailHandler.accept(
+                    new AbandonedTail(state.group, fork.generation(), committedIndex, log.listEntriesAfter(keptIndex)));
+        }
+        return false;
+    }
+
+    void onTailSaved(AbandonedTail tail) {
+        savedTailEnd = tail.getLastId();
     }
 
     /** Fences this replica if it has installed a checkpoint of a peer that was not yet fenced. */
@@ -70,25 +107,26 @@ final class GenerationTracker {
      */
     boolean checkSlice(LogSlice slice) {
         EntryId committed = getCommittedId();
-        if (Generations.startsGeneration(committed.term(), state.getTerm())
-                && (contradictsLog(slice.previous(), committed)
-                        || mayReplaceLostTail(slice)
-                        || slice.entries().stream().anyMatch(entry -> contradictsLog(EntryId.of(entry), committed)))) {
+        if (!Generations.startsGeneration(committed.term(), state.getTerm())) {
+            return !isFenced();
+        }
+        if (contradictsLog(slice.previous(), committed)
+                || slice.entries().stream().anyMatch(entry -> contradictsLog(EntryId.of(entry), committed))) {
             fencingGeneration = state.getTerm();
         }
-        return !isFenced();
+        return !isFenced() && mayReplaceTail(slice);
     }
 
-    private boolean mayReplaceLostTail(LogSlice slice) {
+    private boolean mayReplaceTail(LogSlice slice) {
         EntryId previous = slice.previous();
         for (LogEntry entry : slice.entries()) {
             if (Generations.startsGeneration(previous.term(), entry.term())
-                    && new Lineage.Fork(entry.term(), previous).mayHaveLostTail(log.getLastId())) {
-                return true;
+                    && !checkTail(new Lineage.Fork(entry.term(), previous), state.getTerm())) {
+                return false;
             }
             previous = EntryId.of(entry);
         }
-        return false;
+        return true;
     }
 
     private boolean contradictsLog(EntryId id, EntryId committed) {

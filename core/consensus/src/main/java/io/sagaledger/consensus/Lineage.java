@@ -3,6 +3,7 @@ package io.sagaledger.consensus;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The committed {@link Generations} of a group's log, oldest first. It outlives the entries that started them. */
@@ -17,7 +18,7 @@ record Lineage(List<Fork> forks) {
 
         /** Returns whether a log that ends with {@code last} can have acknowledged entries that were lost, whatever it knows of commits. */
         boolean mayHaveLostTail(EntryId last) {
-            return Generations.isForced(generation) && last.term() < generation && !base.isAtLeast(last);
+            return last.term() < generation && !base.isAtLeast(last);
         }
 
         void writeTo(ByteWriter writer) {
@@ -54,11 +55,8 @@ record Lineage(List<Fork> forks) {
         return false;
     }
 
-    /** Applies {@link Fork#mayHaveLostTail} to the generation that follows {@code last}. */
-    boolean mayHaveLostTail(EntryId last) {
-        return forks.stream()
-                .filter(fork -> last.term() < fork.generation())
-                .limit(1)
-                .anyMatch(fork -> fork.mayHaveLostTail(last));
+    /** Returns the start of the generation that follows {@code last}. */
+    Optional<Fork> findForkAfter(EntryId last) {
+        return forks.stream().filter(fork -> last.term() < fork.generation()).findFirst();
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.consensus;
 
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** The services that all replicas of a node share. */
 final class NodeContext {
@@ -19,6 +20,9 @@ final class NodeContext {
 
     /** The number of local replicas at the last tick, at least 1. */
     int groupCount = 1;
+
+    /** See {@link ConsensusNode#setTailHandler}. */
+    Consumer<AbandonedTail> tailHandler = _ -> {};
 
     NodeContext(ConsensusConfig config, ConsensusPorts ports) {
         this.config = config;

@@ -440,24 +440,56 @@ class GenerationTest {
         checkProgress();
     }
 
-    @Test
-    @ExpectedToFail(value = "K4", withExceptions = MultipleFailuresError.class)
-    void fencesReplicaThatCrashedDirectlyAfterACommitThatTwoRollbacksLost() {
+    /** Site 0 crashes before it records the commit. With a short delay, it returns before the generation has committed. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_200, 2_400, 2_600, 2_800, 3_000, 3_200, 3_400, 3_600, 3_800, 4_000, 8_000})
+    void keepsTheLastCommitThatTwoRollbacksLost(int returnDelayMillis) {
+        EntryId acknowledged = loseLastCommitToTwoRollbacks();
+        cluster.runFor(returnDelayMillis);
+
+        members.getFirst().startProcess();
+
+        checkProgress();
+        List<LogEntry> keptEntries =
+                new ArrayList<>(members.getFirst().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE));
+        members.getFirst().savedTails.forEach(tail -> keptEntries.addAll(tail.entries()));
+        assertThat(keptEntries).map(EntryId::of).containsOnlyOnce(acknowledged);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INTACT", "UNVERIFIED"})
+    void overwritesNoTailBeforeItsCopyIsDurable(DiskState diskState) {
+        EntryId acknowledged = loseLastCommitToTwoRollbacks();
+        cluster.runFor(1_000);
+        cluster.commitEntries(0, 300);
+        members.subList(1, 5).forEach(node -> node.writeCheckpoint(0));
+        TestNode returning = members.getFirst();
+        returning.tailWritesHang = true;
+        returning.restartWithDisk(returning.disk, diskState);
+        cluster.runFor(10_000);
+
+        returning.tailWritesHang = false;
+        returning.restartWithDisk(returning.disk, diskState);
+
+        checkProgress();
+        assertThat(returning.savedTails)
+                .singleElement()
+                .satisfies(tail -> assertThat(tail.entries()).map(EntryId::of).containsExactly(acknowledged));
+        assertThat(members.subList(1, 5)).allMatch(node -> node.savedTails.isEmpty());
+    }
+
+    /** Returns an entry that sites 0 to 2 committed. Site 0 is down, and the other two are back from earlier machine snapshots. */
+    private EntryId loseLastCommitToTwoRollbacks() {
         List<TestDisk> oldCopies =
                 members.stream().map(node -> node.disk.copyAfterCrash(0)).toList();
         cluster.isolateNodes(3, 4);
         cluster.commitEntries(0, 1);
+        EntryId acknowledged = EntryId.of(members.getFirst().delivered.get(0));
         cluster.checker.allowsLoss = true;
         members.getFirst().crashProcess();
         members.subList(1, 3).forEach(node -> node.restartWithDisk(oldCopies.get(node.id), DiskState.UNVERIFIED));
         cluster.healNetwork();
-        cluster.runFor(1_000);
-        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
-
-        members.getFirst().startProcess();
-        checkProgress();
-
-        assertAll(() -> assertThat(members.getFirst().fencedReplicas).hasSize(1));
+        return acknowledged;
     }
 
     /** On a slow link, a site counts as disconnected for seconds at a time. */

@@ -33,6 +33,10 @@ final class TestNode implements ConsensusListener, ConsensusClock {
 
     int snapshotCount;
     final List<FencedReplica> fencedReplicas = new ArrayList<>();
+    final List<AbandonedTail> savedTails = new ArrayList<>();
+
+    /** Whether the copy of an abandoned tail never becomes durable. */
+    boolean tailWritesHang;
 
     private final TestCluster cluster;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
@@ -69,6 +73,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                         disk,
                         this));
         consensus.setFenceHandler(fenced -> enqueueInput(() -> rebuildReplica(fenced)));
+        consensus.setTailHandler(tail -> enqueueInput(() -> saveTail(tail)));
         disk.records.forEach(consensus::replayWalRecord);
         List<GroupSpec> groups = new ArrayList<>();
         for (int group = 0; group < cluster.groupCount; group++) {
@@ -77,6 +82,13 @@ final class TestNode implements ConsensusListener, ConsensusClock {
             }
         }
         consensus.startGroups(disk.diskState, groups);
+    }
+
+    private void saveTail(AbandonedTail tail) {
+        if (!tailWritesHang) {
+            savedTails.add(tail);
+            consensus.onTailSaved(tail);
+        }
     }
 
     private void rebuildReplica(FencedReplica fenced) {

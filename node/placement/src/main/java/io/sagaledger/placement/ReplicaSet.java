@@ -1,5 +1,6 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.consensus.AbandonedTail;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FencedReplica;
@@ -10,6 +11,7 @@ import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,6 +87,7 @@ final class ReplicaSet {
         }
         unstartedGroups.clear();
         consensus.setFenceHandler(replica -> environment.postToAgent(() -> rebuildReplica(replica)));
+        consensus.setTailHandler(tail -> environment.postToAgent(() -> saveTail(tail)));
         consensus.startGroups(diskState, resumedGroups);
         addedGroups.forEach(consensus::addGroup);
         configureGroups(consensus, map);
@@ -199,6 +202,22 @@ final class ReplicaSet {
                     replica.committedIndex(),
                     storage.setShardAside(replica));
             removeGroup(shard);
+        } catch (IOException exception) {
+            environment.onStorageFailed(exception);
+        }
+    }
+
+    private void saveTail(AbandonedTail tail) {
+        try {
+            LOG.warn(
+                    "The replica of shard={} ends with entries from={} to={} that generation={} does not contain. They were never acknowledged, "
+                            + "unless two other machines were restored from snapshots. They are kept in file={}",
+                    tail.group(),
+                    Instant.ofEpochMilli(tail.entries().getFirst().timeMillis()),
+                    Instant.ofEpochMilli(tail.entries().getLast().timeMillis()),
+                    tail.generation(),
+                    storage.saveAbandonedTail(tail));
+            environment.postToConsensus(consensus -> consensus.onTailSaved(tail));
         } catch (IOException exception) {
             environment.onStorageFailed(exception);
         }

@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.AbandonedTail;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.LogPosition;
@@ -58,6 +59,8 @@ public final class NodeStorage implements Closeable {
     private static final String REMOVED_PREFIX = "removed-";
     private static final Pattern REMOVED_DIRECTORY =
             Pattern.compile(REMOVED_PREFIX + SHARD_PREFIX + "([0-9]{1,9})-([0-9]{1,18})-[0-9]+");
+    private static final String TAIL_PREFIX = "abandoned-tail-";
+    private static final Pattern TAIL_FILE = Pattern.compile(TAIL_PREFIX + SHARD_PREFIX + "[0-9-]+");
     private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY =
             Set.of(LocalFileSystem.LOCK_FILE, LocalFileSystem.LOST_AND_FOUND);
     private static final long STORE_TIMER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -276,6 +279,21 @@ public final class NodeStorage implements Closeable {
     public List<String> listSetAsideDirectories() throws IOException {
         return ports.fileSystem().listDirectory("").stream()
                 .filter(name -> name.startsWith(SET_ASIDE_PREFIX))
+                .toList();
+    }
+
+    /** Durably writes {@code tail} to a file, whose name it returns. A repetition after a crash replaces that file. */
+    public String saveAbandonedTail(AbandonedTail tail) throws IOException {
+        String name = TAIL_PREFIX + getShardPath(tail.group()) + "-" + tail.generation() + "-"
+                + tail.entries().getLast().index();
+        new ChecksummedFile(ports.fileSystem(), name).replaceContent(tail.encodeLog());
+        return name;
+    }
+
+    /** Returns the files of {@link #saveAbandonedTail} that the operator has not removed. */
+    public List<String> listAbandonedTails() throws IOException {
+        return ports.fileSystem().listDirectory("").stream()
+                .filter(TAIL_FILE.asMatchPredicate())
                 .toList();
     }
 

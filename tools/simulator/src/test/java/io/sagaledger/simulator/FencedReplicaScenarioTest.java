@@ -54,4 +54,26 @@ class FencedReplicaScenarioTest {
 
         assertThat(process.listSetAsideDirectories()).anyMatch(name -> name.startsWith("set-aside-shard-0-"));
     }
+
+    @Test
+    void savesTheTailThatARecoveryAfterRebootsLacksAndKeepsTheReplica() {
+        try (var scenario = new Scenario(1)) {
+            long payer = scenario.createAccount(0);
+            long payee = scenario.createAccount(0);
+            SimulatedNode returning = scenario.getNode("s1n1");
+            Runnable reconnect = scenario.isolateNodes("s1n1");
+            scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 10));
+            scenario.runFor(100 * Nanos.MILLISECOND);
+            scenario.cluster.getNodes().forEach(SimulatedNode::losePower);
+            reconnect.run();
+            scenario.getNodes("s2n1", "s3n1", "s4n1", "s5n1").forEach(SimulatedNode::startProcess);
+            scenario.runFor(5 * Nanos.SECOND);
+
+            scenario.healCluster();
+
+            assertThat(returning.findProcess().listAbandonedTails())
+                    .anyMatch(name -> name.startsWith("abandoned-tail-shard-0-"));
+            assertThat(returning.findProcess().listSetAsideDirectories()).isEmpty();
+        }
+    }
 }

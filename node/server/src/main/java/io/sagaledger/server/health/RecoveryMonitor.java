@@ -45,6 +45,14 @@ public final class RecoveryMonitor {
         }
     }
 
+    public int countAbandonedTails() {
+        try {
+            return storage.listAbandonedTails().size();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     public void pollState() {
         samples.refreshResult();
         Sample current = getSample();

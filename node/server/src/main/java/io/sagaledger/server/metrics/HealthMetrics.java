@@ -48,6 +48,10 @@ public final class HealthMetrics {
                 "Directories with committed entries that a newer generation lacks",
                 recovery::countSetAsideReplicas);
         registry.addGauge(
+                "abandoned_tails",
+                "Files with the last entries of a log that a newer generation lacks",
+                recovery::countAbandonedTails);
+        registry.addGauge(
                 "clock_error_seconds",
                 "This host's clock minus the majority's",
                 () -> recovery.getSample().clock().localErrorMillis() / 1e3);

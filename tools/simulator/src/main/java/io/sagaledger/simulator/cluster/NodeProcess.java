@@ -178,6 +178,14 @@ public final class NodeProcess {
         }
     }
 
+    public List<String> listAbandonedTails() {
+        try {
+            return storage.listAbandonedTails();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     public long getAppliedIndex(int shard) {
         return workers.get(context.topology().getWorker(shard)).getHost().getAppliedIndex(shard);
     }
