@@ -5,6 +5,7 @@ import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.MajorityOutages;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.ResourceMonitor;
+import io.sagaledger.bench.cluster.ResumptionTracker;
 import io.sagaledger.bench.cluster.StatusMonitor;
 import io.sagaledger.bench.cluster.TakeoverTracker;
 import io.sagaledger.bench.cluster.TargetCluster;
@@ -50,6 +51,7 @@ final class LoadRun {
     private final PrintWriter progress;
     private final RunClock clock;
     private final Scenario.Run run;
+    private final ResumptionTracker resumptions;
     private final double targetP99Millis;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
@@ -75,11 +77,12 @@ final class LoadRun {
                         isFlooding(index) ? floodMissCauses : environment.missCauses()))
                 .toList();
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));
+        resumptions = new ResumptionTracker(clock);
     }
 
     LoadReport runLoad(Scenario.Driver driver, List<Fault> faults, ResourceMonitor resources)
             throws IOException, InterruptedException {
-        try (var status = new StatusMonitor(environment.admin(), clock, run.takeovers(), outages);
+        try (var status = new StatusMonitor(environment.admin(), clock, run.takeovers(), resumptions, outages);
                 var faultRunner = new FaultRunner(cluster, environment.admin(), clock)) {
             status.startPolling(
                     environment.cluster(),
@@ -114,7 +117,8 @@ final class LoadRun {
                 phases.stream()
                         .map(phase -> measurements.createRateReport(phase, phase.equals(phases.getLast())))
                         .toList(),
-                measurements.createFaultReport(faults, run.takeovers().getTakeovers(), refusedMillisBySite),
+                measurements.createFaultReport(
+                        faults, run.takeovers().getTakeovers(), resumptions.getResumptions(), refusedMillisBySite),
                 measurements.createTimeline(),
                 flood == null
                         ? null
@@ -135,6 +139,7 @@ final class LoadRun {
         progress.println("Fault: " + fault.action() + " " + String.join(" ", fault.targets()));
         long nowNanos = System.nanoTime();
         run.takeovers().onFault(fault, nowNanos);
+        resumptions.onFault(fault, nowNanos);
         for (List<Node> siteNodes : environment.cluster().getSites()) {
             Node node = siteNodes.getFirst();
             if (fault.action().equals("partition") && fault.targets().contains(node.site())) {

@@ -6,7 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** The wall-clock intervals of the load in which no node reported that it reaches a majority of sites. Thread-safe. */
 public final class MajorityOutages {
     /** Every site is polled at least once per second, and a poll can wait for one more. */
-    private static final long MAX_REPORT_GAP_MILLIS = 3_000;
+    static final long MAX_REPORT_GAP_MILLIS = 3_000;
 
     private record Outage(long startMillis, long endMillis) {}
 

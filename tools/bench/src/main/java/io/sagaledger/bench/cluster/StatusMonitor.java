@@ -17,16 +17,23 @@ public final class StatusMonitor implements AutoCloseable {
     private final OperatorApi admin;
     private final RunClock clock;
     private final TakeoverTracker takeovers;
+    private final ResumptionTracker resumptions;
     private final MajorityOutages outages;
     private final OwnerChangeCounter ownerChanges = new OwnerChangeCounter();
     private final Map<Integer, Totals> totalsBySecond = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-    public StatusMonitor(OperatorApi admin, RunClock clock, TakeoverTracker takeovers, MajorityOutages outages) {
+    public StatusMonitor(
+            OperatorApi admin,
+            RunClock clock,
+            TakeoverTracker takeovers,
+            ResumptionTracker resumptions,
+            MajorityOutages outages) {
         this.outages = outages;
         this.admin = admin;
         this.clock = clock;
         this.takeovers = takeovers;
+        this.resumptions = resumptions;
     }
 
     public void startPolling(ClusterAccess cluster, Duration interval) {
@@ -62,6 +69,7 @@ public final class StatusMonitor implements AutoCloseable {
                 nodeIndex = (nodeIndex + 1) % siteNodes.size();
             } else {
                 takeovers.onStatus(status, requestNanos, System.nanoTime());
+                resumptions.onStatus(status, System.nanoTime());
                 recordTotals(status, requestNanos);
                 if (status.reachesMajority()) {
                     outages.recordMajority(System.currentTimeMillis());

@@ -2,6 +2,7 @@ package io.sagaledger.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sagaledger.bench.cluster.FaultRunner;
+import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.Takeover;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public record FaultReport(
         List<FaultRunner.InjectedFault> faults,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Takeover takeover,
         List<Takeover> takeovers,
+        List<Resumption> resumptions,
         Map<String, @Nullable Long> refusedMsBySite,
         long ownerChangeCount,
         long fencedDecisionCount,

@@ -3,6 +3,7 @@ package io.sagaledger.bench.report;
 import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.HostWaitTimes;
 import io.sagaledger.bench.cluster.ResourceMonitor;
+import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.StatusMonitor;
 import io.sagaledger.bench.cluster.Takeover;
 import io.sagaledger.bench.load.Phase;
@@ -85,11 +86,13 @@ public record Measurements(
     public FaultReport createFaultReport(
             List<FaultRunner.InjectedFault> faults,
             List<Takeover> takeovers,
+            List<Resumption> resumptions,
             Map<String, @Nullable Long> refusedMillisBySite) {
         return new FaultReport(
                 faults,
                 takeovers.isEmpty() ? null : takeovers.getFirst(),
                 takeovers,
+                resumptions,
                 refusedMillisBySite,
                 measureGrowth(StatusMonitor.Totals::ownerChangeCount),
                 measureGrowth(StatusMonitor.Totals::fencedDecisions),

@@ -1,6 +1,7 @@
 package io.sagaledger.bench.report;
 
 import io.sagaledger.bench.cluster.FaultRunner;
+import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.Takeover;
 import io.sagaledger.bench.metrics.LatencySummary;
 import java.io.PrintWriter;
@@ -141,6 +142,14 @@ public final class SummaryPrinter {
                     takeover.shardCount(),
                     formatDelay(takeover.ownedMs()),
                     formatDelay(takeover.finishedMs()));
+        }
+        for (Resumption resumption : report.resumptions()) {
+            printLine(
+                    "Resumption at %.1f s: majority %s, interrupted sagas finished %s, or %s from the majority",
+                    resumption.atS(),
+                    formatDelay(resumption.majorityMs()),
+                    formatDelay(resumption.finishedMs()),
+                    formatDelay(resumption.finishedAfterMajorityMs()));
         }
         report.refusedMsBySite()
                 .forEach((site, millis) -> printLine("Cut-off site %s refused %s", site, formatDelay(millis)));
