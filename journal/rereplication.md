@@ -52,7 +52,7 @@ reverted only after the peers have stored that value, because a source that saw 
   maps of one version were already possible after a forced recovery, and their checksums decide.
 - A destination that had finished its copy and then rebooted was reverted too, which deleted the newer of the two replicas. Only an
   unfinished copy is reverted now.
-- A destination that restarts forgets which incarnation preceded its own, and cannot void it. Storing that was not built.
+- A destination that restarted forgot which incarnation preceded its own, and could not void it. It now [stores that](bugs/K16-reboot-during-a-move.md).
 
 ## Moves that never switch
 

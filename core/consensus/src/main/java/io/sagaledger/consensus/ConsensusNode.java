@@ -345,13 +345,24 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
-     * Prepares the return of the site's vote to {@code predecessorNode}, which must have been its voter directly before this replica was
-     * added. Returns true once the recovery is blocked, the predecessor's disk would complete its quorum, and the peers know that this
-     * replica's incarnation is void. Until then the caller repeats the call.
+     * Prepares the return of the site's vote to {@code predecessorNode}, whose log is known to reach {@code predecessorLast}. Returns true
+     * once the recovery is blocked, the predecessor's disk would complete its quorum or has a greater log, and the peers know that this
+     * replica's incarnations are void, if they can be voided. Until then the caller repeats the call.
      */
-    public boolean tryAbandonRecovery(int group, int predecessorNode) {
+    public boolean tryAbandonRecovery(int group, int predecessorNode, LogPosition predecessorLast) {
         RaftReplica replica = replicas.get(group);
-        return replica != null && replica.tryAbandonRecovery(predecessorNode);
+        return replica != null && replica.tryAbandonRecovery(predecessorNode, predecessorLast);
+    }
+
+    /** Returns the last entry of the local replica of {@code group}, or the initial position if there is none. */
+    public LogPosition getLastPosition(int group) {
+        RaftReplica replica = replicas.get(group);
+        if (replica == null) {
+            return LogPosition.INITIAL;
+        }
+        RaftLog log = replica.getState().log;
+        long index = log.getLastIndex();
+        return new LogPosition(index, log.getTerm(index), log.getTimeMillis(index));
     }
 
     /**

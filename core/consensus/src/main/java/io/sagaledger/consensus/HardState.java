@@ -5,6 +5,8 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica persists besides its entries.
@@ -12,6 +14,7 @@ import java.util.Arrays;
  * @param votedSite the site voted for in {@code term}, or {@link NodeIds#NONE}
  * @param diskState {@code INTACT}, or the reason for a recovery that has not finished
  * @param checkpointIndex entries up to here may be missing from the WAL
+ * @param announcement null unless the replica is recovering from {@code LOST}
  */
 record HardState(
         int group,
@@ -20,12 +23,35 @@ record HardState(
         int votedSite,
         Incarnations incarnations,
         DiskState diskState,
-        long checkpointIndex) {
+        long checkpointIndex,
+        @Nullable Announcement announcement) {
     static HardState createInitial(GroupSpec spec, DiskState diskState) {
-        return new HardState(spec.group(), spec.members(), 0, NodeIds.NONE, Incarnations.INITIAL, diskState, 0);
+        return new HardState(spec.group(), spec.members(), 0, NodeIds.NONE, Incarnations.INITIAL, diskState, 0, null);
     }
 
-    static HardState readFrom(ByteReader reader) {
+    /** Reads the rest of a WAL record. */
+    static List<HardState> readStates(ByteReader reader) {
+        List<HardState> states = reader.readList(HardState::readFrom);
+        return reader.hasRemaining()
+                ? states.stream()
+                        .map(state -> state.withAnnouncement(reader.readNullable(Announcement::readFrom)))
+                        .toList()
+                : states;
+    }
+
+    /** The announcements follow only if there is one. Earlier releases ignore them, and their next record discards them, which is safe. */
+    static void writeStates(List<HardState> states, ByteWriter writer) {
+        writer.writeList(states, HardState::writeTo);
+        if (states.stream().anyMatch(state -> state.announcement != null)) {
+            states.forEach(state -> writer.writeNullable(state.announcement, Announcement::writeTo));
+        }
+    }
+
+    private HardState withAnnouncement(@Nullable Announcement stored) {
+        return new HardState(group, members, term, votedSite, incarnations, diskState, checkpointIndex, stored);
+    }
+
+    private static HardState readFrom(ByteReader reader) {
         int group = reader.readVarInt();
         int[] members = new int[SITE_COUNT];
         Arrays.setAll(members, _ -> reader.readVarInt());
@@ -36,10 +62,11 @@ record HardState(
                 (int) reader.readSignedVarLong(),
                 Incarnations.readFrom(reader),
                 reader.readCode(DiskState.CODES),
-                Fields.readCounter(reader));
+                Fields.readCounter(reader),
+                null);
     }
 
-    void writeTo(ByteWriter writer) {
+    private void writeTo(ByteWriter writer) {
         writer.writeVarLong(group);
         for (int member : members) {
             writer.writeVarLong(member);

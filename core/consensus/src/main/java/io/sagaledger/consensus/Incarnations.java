@@ -14,6 +14,12 @@ final class Incarnations {
     /** The low bits hold the node id, so two nodes that recover one site's voter never choose the same number. */
     private static final int NODE_ID_BITS = 16;
 
+    /** The increment that voids one incarnation, which certainly never voted. */
+    private static final int RESUME_INCREMENT = 2;
+
+    /** The increment that voids all incarnations below it, which never voted unless their machine was rolled back. */
+    private static final int UNVERIFIED_RESUME_INCREMENT = 1 << 10;
+
     private final long[] values;
 
     private Incarnations(long[] values) {
@@ -59,20 +65,37 @@ final class Incarnations {
     }
 
     /**
-     * Returns the vector in which {@code nodeId} continues with the state that it had in {@code incarnation}, or this vector if that was
-     * another node's. The new value exceeds the one incarnation in between, which must never have voted or acknowledged.
+     * Returns the vector in which {@code nodeId} continues with the state that it had before {@code announcement}, or this vector if that was
+     * another node's. The new value exceeds the incarnations in between.
      */
-    Incarnations withResumedIncarnation(long incarnation, int nodeId) {
-        boolean belongsToNode = incarnation == 0 || incarnation == createIncarnation(incarnation, 0, nodeId);
-        return belongsToNode
-                ? withIncarnation(NodeIds.getSite(nodeId), createIncarnation(incarnation, 2, nodeId))
+    Incarnations withResumedIncarnation(Announcement announcement, int nodeId) {
+        int site = NodeIds.getSite(nodeId);
+        long previous = announcement.previousIncarnation();
+        long voidCount = (values[site] >>> NODE_ID_BITS) - (previous >>> NODE_ID_BITS);
+        int increment = voidCount <= 1 && !announcement.rebooted() ? RESUME_INCREMENT : UNVERIFIED_RESUME_INCREMENT;
+        return (previous == 0 || getNodeId(previous) == nodeId) && voidCount < increment
+                ? withIncarnation(site, createIncarnation(previous, increment, nodeId))
                 : this;
     }
 
-    /** Returns whether this vector lets {@code nodeId} continue with the state that it has in {@code earlier}. */
-    boolean resumesIncarnation(Incarnations earlier, int nodeId) {
+    /** Returns what this vector, in which the site of {@code nodeId} is ahead of {@code earlier}, shows about the state that the node has there. */
+    DiskState evaluateDiskState(Incarnations earlier, int nodeId) {
         int site = NodeIds.getSite(nodeId);
-        return values[site] == createIncarnation(earlier.values[site], 2, nodeId);
+        if (values[site] == createIncarnation(earlier.values[site], RESUME_INCREMENT, nodeId)) {
+            return DiskState.INTACT;
+        }
+        return values[site] == createIncarnation(earlier.values[site], UNVERIFIED_RESUME_INCREMENT, nodeId)
+                ? DiskState.UNVERIFIED
+                : DiskState.LOST;
+    }
+
+    /** Returns whether the incarnation of the site of {@code nodeId} is that node's. */
+    boolean belongsTo(int nodeId) {
+        return getNodeId(values[NodeIds.getSite(nodeId)]) == nodeId;
+    }
+
+    private static int getNodeId(long incarnation) {
+        return (int) (incarnation & ((1 << NODE_ID_BITS) - 1));
     }
 
     private static long createIncarnation(long base, int increment, int nodeId) {

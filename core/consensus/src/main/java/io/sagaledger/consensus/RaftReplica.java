@@ -140,16 +140,10 @@ final class RaftReplica {
 
     private void mergeIncarnations(Incarnations received) {
         Incarnations known = state.getIncarnations();
-        if (received.get(node.site) > known.get(node.site) && recovery == null) {
-            becomeFollower();
-            commits.discardAllAcks();
-            if (!received.resumesIncarnation(known, node.config.nodeId())) {
-                // Another node has recovered this site's voter. The disk state is persisted before the vector, so that
-                // no
-                // crash can leave this replica voting under the other node's incarnation.
-                state.setDiskState(DiskState.LOST);
-                recovery = new Recovery(state, delivery);
-            }
+        // A recovering replica can have lost its own announcement, which it sends before the sync.
+        if (received.get(node.site) > known.get(node.site)
+                && (recovery == null || !received.belongsTo(node.config.nodeId()))) {
+            onSuperseded(received.evaluateDiskState(known, node.config.nodeId()));
         }
         for (int site = 0; site < SITE_COUNT; site++) {
             if (received.get(site) > known.get(site)) {
@@ -157,6 +151,21 @@ final class RaftReplica {
             }
         }
         state.setIncarnations(known.mergeWith(received));
+    }
+
+    /**
+     * Another node has recovered this site's voter, or has begun to. The disk state is persisted before the vector, so that no crash can leave
+     * this replica voting under the other node's incarnation.
+     */
+    private void onSuperseded(DiskState diskState) {
+        becomeFollower();
+        commits.discardAllAcks();
+        if (diskState.compareTo(state.getDiskState()) > 0) {
+            state.setDiskState(diskState);
+            if (recovery == null) {
+                recovery = new Recovery(state, delivery);
+            }
+        }
     }
 
     /** Removes the previous voter of {@code site} from every quorum that is still being counted. */
@@ -298,8 +307,8 @@ final class RaftReplica {
         return recovery != null && recovery.isBlocked();
     }
 
-    boolean tryAbandonRecovery(int predecessorNode) {
-        return recovery != null && recovery.tryAbandon(predecessorNode);
+    boolean tryAbandonRecovery(int predecessorNode, LogPosition predecessorLast) {
+        return recovery != null && recovery.tryAbandon(predecessorNode, EntryId.of(predecessorLast));
     }
 
     void forceRecovery() {

@@ -3,6 +3,7 @@ package io.sagaledger.consensus;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The Raft variables of one replica. Every change to a persistent one is appended to the WAL. */
 final class RaftState {
@@ -17,6 +18,7 @@ final class RaftState {
     private Incarnations incarnations;
     private DiskState diskState;
     private long checkpointIndex;
+    private @Nullable Announcement announcement;
 
     private Role role = Role.FOLLOWER;
     private long commitIndex;
@@ -35,11 +37,13 @@ final class RaftState {
         incarnations = stored.incarnations();
         diskState = stored.diskState();
         checkpointIndex = stored.checkpointIndex();
+        announcement = stored.announcement();
         generations = new GenerationTracker(this, commitRecord);
     }
 
     HardState getHardState() {
-        return new HardState(group, members.getNodeIds(), term, votedSite, incarnations, diskState, checkpointIndex);
+        return new HardState(
+                group, members.getNodeIds(), term, votedSite, incarnations, diskState, checkpointIndex, announcement);
     }
 
     long persistHardState() {
@@ -91,9 +95,30 @@ final class RaftState {
         return incarnations;
     }
 
+    /** Another node's incarnation of the local site ends the announcement. */
     void setIncarnations(Incarnations newIncarnations) {
+        if (newIncarnations.get(node.site) != incarnations.get(node.site)
+                && !newIncarnations.belongsTo(node.config.nodeId())) {
+            announcement = null;
+        }
         incarnations = newIncarnations;
         persistHardState();
+    }
+
+    /** Returns the WAL position that must be durable before a peer can learn the next incarnation. */
+    long prepareAnnouncement() {
+        if (diskState != DiskState.LOST) {
+            return 0;
+        }
+        if (announcement == null) {
+            announcement = new Announcement(incarnations.get(node.site), false);
+        }
+        return persistHardState();
+    }
+
+    @Nullable
+    Announcement getAnnouncement() {
+        return announcement;
     }
 
     DiskState getDiskState() {
@@ -102,6 +127,7 @@ final class RaftState {
 
     void setDiskState(DiskState newDiskState) {
         diskState = newDiskState;
+        announcement = null;
         diskStateWalPosition = persistHardState();
     }
 

@@ -36,6 +36,8 @@ final class Recovery {
     private enum Phase {
         /** Learns the highest incarnation that this site has used. */
         DISCOVER,
+        /** Waits until the {@link Announcement} is durable. */
+        PREPARE,
         /** Makes a higher incarnation durable on the peers and learns their terms and last entries. */
         ANNOUNCE,
         /** Copies the greatest log among the replies. */
@@ -57,9 +59,6 @@ final class Recovery {
     private long probableSinceNanos;
 
     private @Nullable ForcedRecovery forced;
-
-    /** The site's highest incarnation before this recovery chose its own. */
-    private long previousIncarnation;
 
     private int sourceSite;
     private EntryId target = new EntryId(0, 0);
@@ -91,27 +90,38 @@ final class Recovery {
     }
 
     /** See {@link ConsensusNode#tryAbandonRecovery}. */
-    boolean tryAbandon(int predecessorNode) {
-        if (!isBlocked()
-                || state.getDiskState() != DiskState.LOST
-                || evaluateQuorum(DiskState.INTACT) == RecoveryQuorum.INSUFFICIENT) {
+    boolean tryAbandon(int predecessorNode, EntryId predecessorLast) {
+        if (!isBlocked() || state.getDiskState() != DiskState.LOST || !prefersPredecessor(predecessorLast)) {
             return false;
         }
-        if (phase == Phase.DISCOVER) {
+        Announcement announcement = state.getAnnouncement();
+        Incarnations resumed = announcement == null
+                ? state.getIncarnations()
+                : state.getIncarnations().withResumedIncarnation(announcement, predecessorNode);
+        if (resumed.equals(state.getIncarnations())) {
             return true;
         }
         // The new replies show that the peers have stored the vector, so the predecessor never sees the abandoned
         // incarnation.
-        state.setIncarnations(state.getIncarnations().withResumedIncarnation(previousIncarnation, predecessorNode));
+        state.setIncarnations(resumed);
         long blockedPhaseStartNanos = phaseStartNanos;
         enterPhase(Phase.DISCOVER);
         phaseStartNanos = blockedPhaseStartNanos;
         return false;
     }
 
+    /** Returns whether the predecessor's disk would complete the quorum, or would give a forced recovery a greater log than this replica's. */
+    private boolean prefersPredecessor(EntryId predecessorLast) {
+        return evaluateQuorum(DiskState.INTACT) != RecoveryQuorum.INSUFFICIENT
+                || (!state.log.getLastId().isAtLeast(predecessorLast)
+                        && replies.size() + 1 >= QUORUM_SIZE
+                        && IntStream.range(0, SITE_COUNT)
+                                .noneMatch(site -> isReplyExpected(site, RecoveryQuorum.PROBABLE)));
+    }
+
     /** Has no effect on a recovery that has its quorum of replies. */
     void forceRecovery() {
-        if (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE) {
+        if (phase != Phase.FETCH && phase != Phase.SYNC) {
             forced = new ForcedRecovery(state);
         }
     }
@@ -129,10 +139,14 @@ final class Recovery {
         if (forced != null && forced.hasLapsed()) {
             forced = null;
         }
+        if (phase == Phase.PREPARE && node.wal.isDurable(syncPosition)) {
+            state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
+            enterPhase(Phase.ANNOUNCE);
+        }
         switch (phase) {
             case DISCOVER, ANNOUNCE -> requestReplies();
             case FETCH -> fetchLog();
-            case SYNC -> {}
+            case PREPARE, SYNC -> {}
         }
         return phase == Phase.SYNC && node.wal.isDurable(syncPosition);
     }
@@ -169,9 +183,8 @@ final class Recovery {
             return;
         }
         if (phase == Phase.DISCOVER) {
-            previousIncarnation = state.getIncarnations().get(node.site);
-            state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
-            enterPhase(Phase.ANNOUNCE);
+            syncPosition = state.prepareAnnouncement();
+            enterPhase(Phase.PREPARE);
             return;
         }
         if (quorum != RecoveryQuorum.COMPLETE) {

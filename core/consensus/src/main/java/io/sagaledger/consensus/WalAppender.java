@@ -37,7 +37,7 @@ final class WalAppender {
 
     long appendHardStates(List<HardState> states) {
         header.writeCode(WalRecordType.HARD_STATES);
-        header.writeList(states, HardState::writeTo);
+        HardState.writeStates(states, header);
         return appendRecord(NO_PAYLOAD);
     }
 

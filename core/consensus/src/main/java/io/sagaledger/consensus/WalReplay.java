@@ -23,7 +23,7 @@ final class WalReplay {
         var reader = new ByteReader(record);
         switch (reader.readCode(WalRecordType.CODES)) {
             case ENTRY -> replayEntry(getLog(reader.readVarInt()), position, reader);
-            case HARD_STATES -> reader.readList(HardState::readFrom).forEach(this::replayHardState);
+            case HARD_STATES -> HardState.readStates(reader).forEach(this::replayHardState);
             case LOG_RESET -> getLog(reader.readVarInt()).resetTo(EntryId.readFrom(reader), 0);
             case COMMIT_RECORDS ->
                 reader.readList(CommitRecord::readFrom).forEach(commit -> commitRecords.put(commit.group(), commit));
@@ -93,7 +93,24 @@ final class WalReplay {
         long term = Math.max(stored.term(), checkpoint.term());
         int votedSite = term == stored.term() ? stored.votedSite() : NodeIds.NONE;
         return new HardState(
-                spec.group(), spec.members(), term, votedSite, stored.incarnations(), diskState, checkpoint.index());
+                spec.group(),
+                spec.members(),
+                term,
+                votedSite,
+                stored.incarnations(),
+                diskState,
+                checkpoint.index(),
+                resolveAnnouncement(stored.announcement(), startupDiskState));
+    }
+
+    /** A WAL that may be an old copy can lack the end of the recovery, after which the replica has voted. */
+    private static @Nullable Announcement resolveAnnouncement(
+            @Nullable Announcement stored, DiskState startupDiskState) {
+        return switch (startupDiskState) {
+            case INTACT -> stored;
+            case UNVERIFIED -> stored == null ? null : new Announcement(stored.previousIncarnation(), true);
+            case UNWITNESSED, LOST -> null;
+        };
     }
 
     /** Returns whether entries that this replica once held are in neither {@code checkpoint} nor {@code log}. */

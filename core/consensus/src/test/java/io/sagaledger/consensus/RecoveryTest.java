@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with intact, old and empty disks. {@link SafetyChecker} fails any run that loses a committed entry. */
@@ -237,6 +238,76 @@ class RecoveryTest {
         follower.restartWithDisk(
                 losesDisk ? new TestDisk() : follower.disk, losesDisk ? DiskState.LOST : DiskState.INTACT);
 
+        checkProgress();
+    }
+
+    /** The replacement has committed an entry with sites 1 and 2, and all three have lost their disks. */
+    @Test
+    void countsARebootedNodeThatWasReplacedAsLost() {
+        cluster.commitEntries(0, 5);
+        TestNode replaced = members.getFirst();
+        replaced.crashProcess();
+        cluster.replaceNode(0);
+        members.subList(1, 5).forEach(cluster::announceMembers);
+        cluster.runUntil(() -> cluster.isConverged() && cluster.isBalanced());
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, 5);
+        cluster.getMemberNodes(0).getFirst().crashProcess();
+
+        cluster.members[0][0] = replaced.id;
+        replaced.restartWithDisk(replaced.disk, DiskState.UNVERIFIED);
+        members.subList(1, 3).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
+        members.subList(3, 5).forEach(cluster::announceMembers);
+        cluster.healNetwork();
+        cluster.runFor(20_000);
+
+        assertThat(replaced.consensus.listBlockedRecoveries()).containsExactly(0);
+    }
+
+    /** The replacement has committed an entry with sites 1 and 2, and returns with a copy of its disk from before it voted. */
+    @ParameterizedTest
+    @EnumSource(names = {"UNVERIFIED", "UNWITNESSED", "LOST"})
+    void voidsNoIncarnationThatARolledBackReplacementHasUsed(DiskState diskState) {
+        cluster.commitEntries(0, 5);
+        TestNode replaced = members.getFirst();
+        replaced.crashProcess();
+        cluster.replaceNode(0);
+        members.subList(1, 5).forEach(cluster::announceMembers);
+        TestNode replacement = cluster.getMemberNodes(0).getFirst();
+        cluster.runUntil(() -> replacement.consensus.getLastPosition(0).index() > 0);
+        TestDisk oldCopy = replacement.disk.copyAfterCrash(0);
+        cluster.runUntil(() -> cluster.isConverged() && cluster.isBalanced());
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, 5);
+        members.subList(1, 3).forEach(TestNode::crashProcess);
+        replacement.restartWithDisk(oldCopy, diskState);
+        cluster.healNetwork();
+
+        cluster.runUntil(() -> replacement.consensus.tryAbandonRecovery(0, replaced.id, LogPosition.INITIAL));
+        replacement.crashProcess();
+        cluster.members[0][0] = replaced.id;
+        replaced.startProcess();
+        members.subList(3, 5).forEach(cluster::announceMembers);
+        cluster.runFor(20_000);
+
+        assertThat(replaced.consensus.listBlockedRecoveries()).containsExactly(0);
+    }
+
+    /** The entry is on the replaced node and sites 1 and 2. Site 2 returns from a machine snapshot, which looks like a reboot. */
+    @Test
+    void waitsAfterARebootThatHidesTheLossOfAnEntryDuringAMove() {
+        TestDisk oldCopy = members.get(2).disk.copyAfterCrash(0);
+        commitOnFirstThreeSites();
+        members.subList(0, 2).forEach(TestNode::crashProcess);
+        cluster.replaceNode(0);
+        members.get(2).restartWithDisk(oldCopy, DiskState.UNVERIFIED);
+        members.subList(3, 5).forEach(cluster::announceMembers);
+        cluster.healNetwork();
+
+        cluster.runFor(30_000);
+
+        assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
+        members.get(1).startProcess();
         checkProgress();
     }
 }

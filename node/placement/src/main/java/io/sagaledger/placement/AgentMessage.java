@@ -3,6 +3,7 @@ package io.sagaledger.placement;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.LogPosition;
 import java.util.List;
 
 /** A frame between two placement agents. Any may be lost. */
@@ -12,8 +13,29 @@ sealed interface AgentMessage {
     int FOOTPRINT_QUERY_CODE = 3;
     int FOOTPRINT_REPLY_CODE = 4;
 
-    /** The revision of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame. */
-    record Gossip(MapRevision revision, List<Integer> heardNodes) implements AgentMessage {}
+    /**
+     * The revision of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame.
+     *
+     * @param retainedLogs of the switched moves from the sender to the receiver; encoded only if there is one, and ignored by earlier releases
+     */
+    record Gossip(MapRevision revision, List<Integer> heardNodes, List<RetainedLog> retainedLogs)
+            implements AgentMessage {}
+
+    /** The {@code last} entry of a replica that the source of a move retains. */
+    record RetainedLog(int shard, LogPosition last) {
+        private static RetainedLog readFrom(ByteReader reader) {
+            return new RetainedLog(
+                    reader.readVarInt(),
+                    new LogPosition(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
+        }
+
+        private void writeTo(ByteWriter writer) {
+            writer.writeVarLong(shard);
+            writer.writeVarLong(last.index());
+            writer.writeVarLong(last.term());
+            writer.writeVarLong(last.timeMillis());
+        }
+    }
 
     record NewerMap(ClusterMap map) implements AgentMessage {}
 
@@ -24,11 +46,14 @@ sealed interface AgentMessage {
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();
         switch (this) {
-            case Gossip(MapRevision revision, List<Integer> heardNodes) -> {
+            case Gossip(MapRevision revision, List<Integer> heardNodes, List<RetainedLog> retainedLogs) -> {
                 writer.writeByte(GOSSIP_CODE);
                 writer.writeVarLong(revision.version());
                 writer.writeVarLong(revision.checksum());
                 writer.writeList(heardNodes, (node, target) -> target.writeVarLong(node));
+                if (!retainedLogs.isEmpty()) {
+                    writer.writeList(retainedLogs, RetainedLog::writeTo);
+                }
             }
             case NewerMap(ClusterMap map) -> {
                 writer.writeByte(MAP_CODE);
@@ -55,7 +80,8 @@ sealed interface AgentMessage {
             case GOSSIP_CODE ->
                 new Gossip(
                         new MapRevision(reader.readVarLong(), reader.readVarLong()),
-                        reader.readList(ByteReader::readVarInt));
+                        reader.readList(ByteReader::readVarInt),
+                        reader.hasRemaining() ? reader.readList(RetainedLog::readFrom) : List.of());
             case MAP_CODE -> new NewerMap(ClusterMapCodec.readMap(reader));
             case FOOTPRINT_QUERY_CODE -> new FootprintQuery(reader.readVarInt());
             case FOOTPRINT_REPLY_CODE ->

@@ -85,9 +85,10 @@ public final class ClusterMapBuilder {
 
     /**
      * Records a move, which excludes moves of {@code shard} in other sites until it finishes. It replaces an unfinished move
-     * in the same site, so a move to a node that has died can be redirected or cancelled.
+     * in the same site, so a move to a node that has died can be redirected or cancelled. The source of that move becomes the voter
+     * again, because it may have the site's only complete replica.
      *
-     * @return whether a new move was recorded
+     * @return whether the change takes a replica from the site's voter
      */
     boolean startMove(int shard, int destination) {
         checkNodeExists(destination);
@@ -101,9 +102,13 @@ public final class ClusterMapBuilder {
         if (base.isMovingTo(shard, destination)) {
             return false;
         }
+        boolean reverts = unfinished != null && base.isSwitched(unfinished);
+        if (reverts) {
+            revertMove(unfinished);
+        }
         if (members[shard][site] == destination) {
             moves.remove(shard);
-            return false;
+            return reverts;
         }
         moves.put(shard, new ClusterMap.Move(shard, members[shard][site], destination));
         return true;

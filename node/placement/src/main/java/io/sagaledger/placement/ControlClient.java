@@ -1,5 +1,6 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -12,6 +13,7 @@ import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -73,12 +75,15 @@ final class ControlClient {
                 .thenApply(replicas -> new ShardHealth(shard, replicas));
     }
 
-    /** Returns those of {@code moves} whose new replica has abandoned its recovery; see {@code ConsensusNode.tryAbandonRecovery}. */
-    CompletableFuture<List<ClusterMap.Move>> abandonBlockedRecoveries(List<ClusterMap.Move> moves) {
+    /** Returns the moves whose new replica has abandoned its recovery; see {@code ConsensusNode.tryAbandonRecovery}. */
+    CompletableFuture<List<ClusterMap.Move>> abandonBlockedRecoveries(
+            Map<ClusterMap.Move, LogPosition> sourcePositionsByMove) {
         CompletableFuture<List<ClusterMap.Move>> result = new CompletableFuture<>();
         environment.postToConsensus(consensus -> {
-            List<ClusterMap.Move> abandoned = moves.stream()
-                    .filter(move -> consensus.tryAbandonRecovery(move.shard(), move.source()))
+            List<ClusterMap.Move> abandoned = sourcePositionsByMove.entrySet().stream()
+                    .filter(entry -> consensus.tryAbandonRecovery(
+                            entry.getKey().shard(), entry.getKey().source(), entry.getValue()))
+                    .map(Map.Entry::getKey)
                     .toList();
             environment.postToAgent(() -> result.complete(abandoned));
         });

@@ -1,9 +1,13 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,10 +17,25 @@ import java.util.function.Consumer;
  * the cluster map, and a restarted destination resumes from there.
  */
 final class MoveDriver {
+    /** How long a revert waits for the control shard: 2 s. */
+    private static final int MAX_COMMIT_TICKS = 10;
+
     private final int node;
     private final ControlClient control;
     private final FailureDetector failures;
+
+    /** The last entry of the replica that each move's source retains. A source of an earlier release reports none. */
+    private final Map<ClusterMap.Move, LogPosition> sourcePositionsByMove = new HashMap<>();
+
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
+
+    /** Independent of {@link #round}, because a change of the settings can wait for the very shard that is blocked. */
+    private CompletableFuture<?> revertCheck = CompletableFuture.completedFuture(null);
+
+    private CompletableFuture<?> revertCommit = CompletableFuture.completedFuture(null);
+
+    /** For how long a move has been ready for its revert. */
+    private int revertTicks;
 
     MoveDriver(int node, ControlClient control, FailureDetector failures) {
         this.node = node;
@@ -24,44 +43,57 @@ final class MoveDriver {
         this.failures = failures;
     }
 
-    /** Starts a round if {@code map} has moves to this node and the previous round has ended. */
+    void recordRetainedLogs(int source, List<AgentMessage.RetainedLog> logs) {
+        logs.forEach(log -> sourcePositionsByMove.put(new ClusterMap.Move(log.shard(), source, node), log.last()));
+    }
+
+    /** Starts a round if {@code map} has moves to this node and the previous round has ended. Call it once per tick. */
     void advanceMoves(ClusterMap map, Consumer<ClusterMap> onChanged) {
         PlacementException.rethrowUnexpected(round, "a move");
-        if (round.isDone() && !listIncomingMoves(map).isEmpty()) {
-            round = runRound(map).thenAccept(onChanged);
+        PlacementException.rethrowUnexpected(revertCheck, "the check of a move");
+        PlacementException.rethrowUnexpected(revertCommit, "the revert of a move");
+        List<ClusterMap.Move> incomingMoves = listIncomingMoves(map);
+        sourcePositionsByMove.keySet().retainAll(incomingMoves);
+        if (incomingMoves.isEmpty()) {
+            revertTicks = 0;
+            return;
+        }
+        if (revertCheck.isDone()) {
+            revertCheck = control.abandonBlockedRecoveries(findRevertibleMoves(map))
+                    .thenAccept(abandoned -> revertMoves(map, abandoned, onChanged));
+        }
+        if (round.isDone()) {
+            round = control.readSettings().thenCompose(this::advanceReadyMoves).thenAccept(onChanged);
         }
     }
 
-    /** A blocked control shard cannot commit the end of its own move, so that one map spreads by gossip alone. */
-    private CompletableFuture<ClusterMap> runRound(ClusterMap map) {
-        int controlShard = map.topology().sharding().getControlShard();
-        return control.abandonBlockedRecoveries(listRevertibleMoves(map).stream()
-                        .filter(move -> move.shard() == controlShard)
-                        .toList())
-                .thenCompose(abandoned -> {
-                    if (abandoned.isEmpty()) {
-                        return control.readSettings().thenCompose(this::revertOrAdvanceMoves);
-                    }
-                    ClusterMapBuilder builder = new ClusterMapBuilder(map);
-                    abandoned.forEach(builder::revertMove);
-                    return CompletableFuture.completedFuture(builder.build());
-                });
+    /**
+     * A new replica that cannot recover gives way to the one that it replaced. The control shard cannot commit that while it is blocked itself,
+     * or while it waits for the blocked shard after a recovery. The map then spreads by gossip alone.
+     */
+    private void revertMoves(ClusterMap map, List<ClusterMap.Move> moves, Consumer<ClusterMap> onChanged) {
+        Consumer<ClusterMapBuilder> revert = builder -> moves.forEach(builder::revertMove);
+        revertTicks = moves.isEmpty() ? 0 : revertTicks + 1;
+        if (revertTicks > MAX_COMMIT_TICKS) {
+            revertTicks = 0;
+            ClusterMapBuilder builder = new ClusterMapBuilder(map);
+            revert.accept(builder);
+            onChanged.accept(builder.build());
+        } else if (!moves.isEmpty() && revertCommit.isDone()) {
+            revertCommit = control.commitChange(revert).thenAccept(onChanged);
+        }
     }
 
-    /** A new replica that cannot recover gives way to the one that it replaced. */
-    private CompletableFuture<ClusterMap> revertOrAdvanceMoves(Settings settings) {
-        return control.abandonBlockedRecoveries(listRevertibleMoves(control.selectNewestMap(settings)))
-                .thenCompose(abandoned -> abandoned.isEmpty()
-                        ? advanceReadyMoves(settings)
-                        : control.commitChange(settings, builder -> abandoned.forEach(builder::revertMove)));
-    }
-
-    /** Returns the switched moves to this node whose source runs. */
-    private List<ClusterMap.Move> listRevertibleMoves(ClusterMap map) {
+    /** Returns the switched moves to this node whose source runs, each with the last entry that the source has reported. */
+    private Map<ClusterMap.Move, LogPosition> findRevertibleMoves(ClusterMap map) {
         List<Integer> runningNodes = failures.listHeardNodes(NodeIds.getSite(node));
-        return listIncomingMoves(map).stream()
-                .filter(move -> map.isSwitched(move) && runningNodes.contains(move.source()))
-                .toList();
+        Map<ClusterMap.Move, LogPosition> revertible = new LinkedHashMap<>();
+        for (ClusterMap.Move move : listIncomingMoves(map)) {
+            if (map.isSwitched(move) && runningNodes.contains(move.source())) {
+                revertible.put(move, sourcePositionsByMove.getOrDefault(move, LogPosition.INITIAL));
+            }
+        }
+        return revertible;
     }
 
     /** Checks health between the read and the compare-and-set, so no other move can invalidate the check. */

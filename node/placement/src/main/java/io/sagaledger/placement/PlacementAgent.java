@@ -108,6 +108,10 @@ public final class PlacementAgent {
         return control.queryHealth(shard)
                 .thenCompose(health -> changeMap(builder -> {
                     List<String> unhealthySites = health.listOtherUnhealthySites(destination);
+                    ClusterMap.Move unfinished = builder.getBase().moves().get(shard);
+                    if (unfinished != null && health.isHealthyOn(unfinished.destination())) {
+                        builder.finishMove(unfinished);
+                    }
                     if (!builder.startMove(shard, destination)) {
                         return;
                     }
@@ -136,7 +140,11 @@ public final class PlacementAgent {
     public void onFrame(int sourceNode, byte[] frame) {
         failures.recordFrame(sourceNode);
         switch (AgentMessage.decodeFrame(frame)) {
-            case AgentMessage.Gossip(MapRevision peerRevision, List<Integer> heardNodes) -> {
+            case AgentMessage.Gossip(
+                    MapRevision peerRevision,
+                    List<Integer> heardNodes,
+                    List<AgentMessage.RetainedLog> retainedLogs) -> {
+                moves.recordRetainedLogs(sourceNode, retainedLogs);
                 failures.recordReport(heardNodes);
                 if (revision.isNewerThan(peerRevision)) {
                     sendMap(sourceNode);
@@ -163,14 +171,33 @@ public final class PlacementAgent {
             // A node whose map has no current address of any peer cannot ask for a newer one.
             sendMap(peer);
         }
+        reportRetainedLogs();
         moves.advanceMoves(map, this::adoptMap);
         rereplication.onTick(map);
         cleaner.onTick();
     }
 
+    /** Tells the destination of each switched move from this node how much the replica here holds. */
+    private void reportRetainedLogs() {
+        for (ClusterMap.Move move : map.moves().values()) {
+            if (move.source() == node && map.isSwitched(move)) {
+                environment.postToConsensus(consensus -> {
+                    var log = new AgentMessage.RetainedLog(move.shard(), consensus.getLastPosition(move.shard()));
+                    environment.postToAgent(() -> sendGossip(move.destination(), List.of(log)));
+                });
+            }
+        }
+    }
+
     private void sendGossip(int peer) {
+        sendGossip(peer, List.of());
+    }
+
+    private void sendGossip(int peer, List<AgentMessage.RetainedLog> retainedLogs) {
         environment.sendFrame(
-                peer, new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
+                peer,
+                new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer)), retainedLogs)
+                        .encodeFrame());
     }
 
     private void sendMap(int peer) {

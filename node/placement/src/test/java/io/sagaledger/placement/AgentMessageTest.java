@@ -2,6 +2,7 @@ package io.sagaledger.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.Topology;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,7 +13,12 @@ class AgentMessageTest {
     @Test
     void encodesPinnedBytes() {
         Map<AgentMessage, String> hexByMessage = Map.of(
-                new AgentMessage.Gossip(new MapRevision(7, 3), List.of(0, 5)), "010703020005",
+                new AgentMessage.Gossip(new MapRevision(7, 3), List.of(0, 5), List.of()), "010703020005",
+                new AgentMessage.Gossip(
+                                new MapRevision(7, 3),
+                                List.of(0, 5),
+                                List.of(new AgentMessage.RetainedLog(9, new LogPosition(4, 2, 6)))),
+                        "0107030200050109040206",
                 new AgentMessage.FootprintQuery(9), "0309",
                 new AgentMessage.FootprintReply(9, new Footprint(1, 2)), "04090102");
 

@@ -142,16 +142,32 @@ class RereplicationScenarioTest {
     @Test
     @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
     void resumesAfterRebootDuringRereplicationWhileTheSourceStaysDown() {
-        checkResumptionAfterAnnouncement(false);
+        Scenario scenario = rebootPeerAfterAnnouncement();
+        scenario.runFor(30 * Nanos.SECOND);
+        List<Integer> blockedShards = scenario.getNode("s2n2").findProcess().listBlockedRecoveries();
+        scenario.close();
+
+        assertAll(() -> assertThat(blockedShards).isEmpty());
     }
 
-    @Test
-    @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
-    void resumesAfterRebootDuringRereplicationAndARestartOfTheDestination() {
-        checkResumptionAfterAnnouncement(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAfterRebootDuringRereplicationAndARestartOfTheDestination(boolean losesPower) {
+        try (Scenario scenario = rebootPeerAfterAnnouncement()) {
+            if (losesPower) {
+                scenario.getNode("s1n1").losePower();
+            } else {
+                scenario.getNode("s1n1").crashProcess();
+            }
+            scenario.getNodes("s1n1", "s1n2").forEach(SimulatedNode::startProcess);
+            scenario.runFor(30 * Nanos.SECOND);
+
+            assertThat(scenario.getNode("s2n2").findProcess().listBlockedRecoveries())
+                    .isEmpty();
+        }
     }
 
-    private static void checkResumptionAfterAnnouncement(boolean restartsDestination) {
+    private static Scenario rebootPeerAfterAnnouncement() {
         Scenario scenario = createScenario(Scenario.TWO_NODES_PER_SITE);
         scenario.getNodes("s1n2", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
         runUntilMap(scenario, "s1n1", map -> !map.moves().isEmpty());
@@ -159,16 +175,7 @@ class RereplicationScenarioTest {
         scenario.getNode("s2n2").losePower();
         scenario.runFor(Nanos.SECOND);
         scenario.getNode("s2n2").startProcess();
-        if (restartsDestination) {
-            scenario.getNode("s1n1").crashProcess();
-            scenario.getNodes("s1n1", "s1n2").forEach(SimulatedNode::startProcess);
-        }
-
-        scenario.runFor(30 * Nanos.SECOND);
-
-        List<Integer> blockedShards = scenario.getNode("s2n2").findProcess().listBlockedRecoveries();
-        scenario.close();
-        assertAll(() -> assertThat(blockedShards).isEmpty());
+        return scenario;
     }
 
     /** The shard that stores the cluster map is the blocked one, so it cannot commit the return to the source. */

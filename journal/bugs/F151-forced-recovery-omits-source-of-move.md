@@ -1,0 +1,25 @@
+# F151: A forced recovery omits the replica that the source of a move retains
+
+Suspected from reading the code, and confirmed in the simulator.
+
+## How it showed
+
+A move had switched its voter when the other four sites lost their disks. The source ran and had the whole shard. The forced recovery continued from the empty destination, and every account of the shard was gone,
+although a forced recovery may lose only what the lost disks alone held.
+
+## Cause
+
+Peers ask only a site's voter. A blocked move was reverted only if the source's disk would complete a quorum, which is never so when a recovery must be forced.
+
+## Fix
+
+The source gossips its last entry to the destination. A blocked destination also gives way if that entry is beyond its own and two peers have replied, so the site's voter is the node with the greater log.
+The revert [needs no control shard](K16-reboot-during-a-move.md#a-total-power-loss-during-a-move). `force-recovery` first waits up to 15 s for it.
+
+## Cost and limits
+
+Such a move must be started again after the recovery. The gossip has more bytes during a move, which 0.3.0 ignores; both nodes need this release. A source that does not run is omitted like any absent node.
+
+## Test
+
+`UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds`.
