@@ -1,6 +1,6 @@
 # K10: Identifiers repeat if log time was ahead in the lost entries
 
-Admitted in [lost-identifiers.md](../lost-identifiers.md). It is fixed for participants, and open for operators' tokens.
+Admitted in [lost-identifiers.md](../lost-identifiers.md).
 
 ## How it showed
 
@@ -21,12 +21,12 @@ still follow the clock, so right clocks exclude every lost token as before. With
 The API shows no participant id, but whatever is ordered by them no longer follows the order of creation. A cluster that was created at level 4 records that level in its settings at the first jump, because every shard computes the id from those alone.
 The test is `LostIdentifierTest.issuesNoParticipantIdOfALostGenerationWhoseClocksWereAhead`.
 
-## What is open
+## Operators' tokens
 
-An operator's token has only its own id (`issuesNoOperatorTokenIdOfALostGenerationWhoseClocksWereAhead` is expected to fail). The surviving state is the same whatever the lost entries issued, so no rule can avoid
-their ids with certainty. A hash would make it unlikely, but the lists show token ids without times, so an operator who revokes the lower of two ids would revoke the newer token half of the time.
-Carrying the token's hash to the shard would change every forwarded request, which nodes of 0.3.0 cannot read.
+An operator's token has only its own id. The surviving state is the same whatever the lost entries issued, so no rule can avoid their ids with certainty. An id with a hash in it would make a repetition unlikely, but the lists
+show token ids without times, so an operator who revokes the lower of two ids would revoke the newer token half of the time.
 
-## Way out
+So the number can still repeat, and is no longer enough. From level 4, a gateway sends 31 bits of the token's hash with the id of each operator's token that follows a recovery, and the shard refuses a mismatch. With the coincidence
+above, a lost token acts as the new one with a probability of 2^-31. Each such request has up to 4 more bytes, and so has every write beside it in a log entry.
 
-After a forced recovery that followed wrong clocks, restart the nodes that were paused or cut off, which drops their cached settings.
+The test is `LostIdentifierTest.acceptsNoOperatorTokenOfALostGenerationWhoseClocksWereAhead`.

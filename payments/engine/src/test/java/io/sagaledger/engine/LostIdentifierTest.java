@@ -5,10 +5,13 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
@@ -18,8 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Two clusters continue the same empty log. The first stands for the entries that the second has lost. */
 class LostIdentifierTest {
@@ -81,18 +82,36 @@ class LostIdentifierTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K10", withExceptions = MultipleFailuresError.class)
-    void issuesNoOperatorTokenIdOfALostGenerationWhoseClocksWereAhead() {
+    void acceptsNoOperatorTokenOfALostGenerationWhoseClocksWereAhead() {
         Principal lostToken = createOperator(recoverCluster(FeatureLevel.LATEST, GENERATION), "lost");
-        Principal newToken = createOperator(recoverCluster(FeatureLevel.LATEST, GENERATION + 10), "new");
+        TestCluster recovered = recoverCluster(FeatureLevel.LATEST, GENERATION + 10);
+        Principal newToken = createOperator(recovered, "new");
+        recovered.createAccount(PAYER, null, 1_000);
 
-        assertAll(() -> assertThat(newToken).isNotEqualTo(lostToken));
+        assertThat(newToken.tokenId()).isEqualTo(lostToken.tokenId());
+        assertProblem(
+                recovered.submitRequest(lostToken, createRequest("lost", PAYEE, 900, false)), ErrorCode.UNAUTHORIZED);
+        assertThat(recovered.submitRequest(newToken, createRequest("new", PAYEE, 900, false)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
+    /** A node of level 3 cannot decode a checksum. */
+    @Test
+    void addsNoChecksumToAnOperatorTokenBelowLevel4() {
+        TestCluster cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
+        startGeneration(cluster, GENERATION);
+
+        assertThat(createOperator(cluster, "new").tokenChecksum()).isZero();
+    }
+
+    /** Returns the caller as it arrives from a gateway. */
     private static Principal createOperator(TestCluster cluster, String name) {
         cluster.changeSettings(new CreateOperatorToken(name, OperatorRole.ADMIN, name));
-        return Objects.requireNonNull(
-                cluster.getOwner(0).machine.getSettings().operatorTokens().findPrincipal(name));
+        Settings settings = cluster.getOwner(0).machine.getSettings();
+        var writer = new ByteWriter();
+        Objects.requireNonNull(settings.operatorTokens().findCaller(name, settings.featureLevel()))
+                .writeTo(writer);
+        return Principal.readFrom(new ByteReader(writer.toByteArray()));
     }
 
     @Test

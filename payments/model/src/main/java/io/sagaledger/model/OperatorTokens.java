@@ -1,7 +1,9 @@
 package io.sagaledger.model;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +33,35 @@ public record OperatorTokens(PSortedMap<Integer, Token> byId) {
                 .orElse(null);
     }
 
+    /**
+     * Like {@link #findPrincipal}, for the requests of a caller. A lost generation whose clocks were ahead can have issued the id of a token that
+     * follows a recovery, so from level 4 its holder also presents a checksum of {@code hash}.
+     */
+    public @Nullable Principal findCaller(String hash, int featureLevel) {
+        Principal holder = findPrincipal(hash);
+        return holder == null
+                        || featureLevel < FeatureLevel.LEVEL_4
+                        || holder.tokenId() < Settings.FIRST_RECOVERED_VERSION
+                ? holder
+                : new Principal(0, holder.tokenId(), computeChecksum(hash));
+    }
+
+    private static int computeChecksum(String hash) {
+        return Math.max(1, Hashing.komihash5_0().hashCharsToInt(hash) >>> 1);
+    }
+
     /** Returns null if the token of {@code operator} is revoked or unknown. The cluster's own requests have no token. */
     public @Nullable OperatorRole findRole(Principal operator) {
         if (operator.equals(Principal.OPERATOR)) {
             return OperatorRole.ADMIN;
         }
         Token token = byId.get(operator.tokenId());
-        return token == null || token.revoked() ? null : token.role();
+        if (token == null || token.revoked()) {
+            return null;
+        }
+        return operator.tokenChecksum() == 0 || operator.tokenChecksum() == computeChecksum(token.hash())
+                ? token.role()
+                : null;
     }
 
     /** Returns why {@code operator} may not do what needs {@code requiredRole}, or null. */

@@ -43,7 +43,7 @@ final class WriteBlock {
         // ZigZag, because one negative value would widen the whole column.
         envelope.set(REQUEST_ID_GAP, (gap << 1) ^ (gap >> 63));
         envelope.set(PARTICIPANT_ID, principal.participantId());
-        envelope.set(TOKEN_ID, principal.tokenId());
+        envelope.set(TOKEN_ID, principal.encodeToken());
     }
 
     void moveTo(ByteWriter writer) {
@@ -66,7 +66,7 @@ final class WriteBlock {
             commands.addWrite(
                     originSite,
                     requestId,
-                    new Principal(envelope.getInt(PARTICIPANT_ID), envelope.getInt(TOKEN_ID)),
+                    Principal.decodeToken(envelope.getInt(PARTICIPANT_ID), envelope.get(TOKEN_ID)),
                     records.decodeRecord(envelope));
         }
     }

@@ -74,6 +74,18 @@ class EntryFormatTest {
     }
 
     @Test
+    void keepsTheChecksumOfAToken() {
+        var operator = new Principal(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        entry.addWrite(2, REQUEST_ID, operator, new TestRequest(0x21));
+        entry.addWrite(2, REQUEST_ID + 1, Principal.OPERATOR, new TestRequest(0x22));
+
+        assertThat(decodeEntry(HexFormat.of().formatHex(entry.takePayload())))
+                .containsExactly(
+                        List.of("addWrite", 2, REQUEST_ID, operator, new TestRequest(0x21)),
+                        describeWrite(2, REQUEST_ID + 1, 0x22));
+    }
+
+    @Test
     void decodesEveryCommandOfLevel2() {
         assertThat(decodeEntry(LEVEL_2_ENTRY))
                 .containsExactly(

@@ -89,7 +89,7 @@ final class Authenticator {
         if (MessageDigest.isEqual(operatorTokenHash, tokenHash.getBytes(StandardCharsets.US_ASCII))) {
             return tokens.findRole(OperatorTokens.INITIAL_PRINCIPAL) == null ? null : OperatorTokens.INITIAL_PRINCIPAL;
         }
-        return tokens.findPrincipal(tokenHash);
+        return tokens.findCaller(tokenHash, settings.getNewest().featureLevel());
     }
 
     private void readSettings() {
