@@ -65,7 +65,7 @@ final class Recovery {
     private EntryId fetchCursor = target;
     private long syncPosition;
 
-    /** Whether a complete quorum has shown that every log that is at least {@code target} holds all that the old voter acknowledged. */
+    /** Whether a complete or probable quorum has shown that every log that is at least {@code target} holds all that the old voter acknowledged. */
     private boolean targetProven;
 
     Recovery(RaftState state, EntryDelivery delivery) {
@@ -193,7 +193,7 @@ final class Recovery {
                     Generations.selectRecoveryTerm(state.getTerm(), node.clusterClock.getWallMillis(), mayLoseEntries),
                     NodeIds.NONE);
         }
-        targetProven = quorum == RecoveryQuorum.COMPLETE;
+        targetProven = quorum != RecoveryQuorum.INSUFFICIENT;
         selectSource();
         enterPhase(Phase.FETCH);
     }

@@ -539,4 +539,22 @@ class GenerationTest {
                 .map(EntryId::of)
                 .contains(EntryId.of(acknowledged));
     }
+
+    /** Sites 1 and 2 have the greatest log. A second quorum of replies is impossible once site 1 is down. */
+    @Test
+    void copiesFromAnotherPeerIfTheSourceFailsAfterRebootsWithOneSiteAway() {
+        commitOnFirstThreeSites(5);
+        members.getFirst().crashProcess();
+        members.subList(1, 5).forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        cluster.healNetwork();
+        cluster.dropsDataFrame = (source, _, frame) -> source == 1
+                && Frame.decode(frame).envelopes().stream()
+                        .anyMatch(envelope -> envelope.message() instanceof Message.FetchReply);
+        cluster.runFor(5_000);
+
+        members.get(1).crashProcess();
+
+        assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(5_000);
+        cluster.commitEntries(0, 1);
+    }
 }
