@@ -22,9 +22,21 @@ public final class ConsensusSamples {
     public static void addWalRecords(GoldenFile golden) {
         for (WalRecordType type : WalRecordType.values()) {
             WalAppender appender = new WalAppender(
-                    new GoldenWalWriter(golden, type), new NodeTime(new SystemClock(OptionalLong.empty())));
+                    new GoldenWalWriter(golden, type.name()), new NodeTime(new SystemClock(OptionalLong.empty())));
             getAppendAction(type).accept(appender);
         }
+        new WalAppender(
+                        new GoldenWalWriter(golden, "HARD_STATES/announced"),
+                        new NodeTime(new SystemClock(OptionalLong.empty())))
+                .appendHardStates(List.of(new HardState(
+                        7,
+                        new int[] {0, 1, 2, 3, 4},
+                        3,
+                        NodeIds.NONE,
+                        Incarnations.INITIAL,
+                        DiskState.LOST,
+                        0,
+                        new Announcement(9, true))));
     }
 
     private static Consumer<WalAppender> getAppendAction(WalRecordType type) {
@@ -40,11 +52,11 @@ public final class ConsensusSamples {
         };
     }
 
-    private record GoldenWalWriter(GoldenFile golden, WalRecordType type) implements WalWriter {
+    private record GoldenWalWriter(GoldenFile golden, String name) implements WalWriter {
         @Override
         public long appendRecord(byte[] header, byte[] payload) {
             golden.addBytes(
-                    type.name(),
+                    name,
                     ByteBuffer.allocate(header.length + payload.length)
                             .put(header)
                             .put(payload)

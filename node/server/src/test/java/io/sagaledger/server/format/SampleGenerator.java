@@ -66,6 +66,10 @@ public enum SampleGenerator {
     }
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
+        if (path.equals(".announcement")) {
+            // Release 0.3.0 has no such component, and the samples keep its bytes.
+            return null;
+        }
         return this == MINIMAL && type.isAnnotationPresent(Nullable.class) ? null : createValue(type.getType(), path);
     }
 
@@ -76,6 +80,10 @@ public enum SampleGenerator {
         if (path.equals(".waitMillis")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return 0L;
+        }
+        if (path.endsWith(".tokenChecksum")) {
+            // Only a request has one, and PeerFormatTest pins it.
+            return 0;
         }
         int number = 1 + Math.floorMod(path.hashCode(), 9_973);
         return switch (type.getTypeName()) {
