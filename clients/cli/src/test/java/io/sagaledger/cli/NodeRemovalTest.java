@@ -49,11 +49,12 @@ class NodeRemovalTest {
 
     private final Map<Integer, String> destinationsByShard = new ConcurrentHashMap<>();
 
-    /** The number of further responses that list an unfinished copy of {@link #COPIED_SHARD} from s1n2. */
+    /** The number of further responses that list an unfinished copy of {@link #copiedShard} from s1n2. */
     private final AtomicInteger remainingCopyCount = new AtomicInteger();
 
     private final List<Integer> copyCountsAtRemoval = new CopyOnWriteArrayList<>();
     private volatile Set<String> deadNodes = Set.of();
+    private volatile int copiedShard = COPIED_SHARD;
     private HttpServer server;
 
     @BeforeEach
@@ -111,6 +112,19 @@ class NodeRemovalTest {
 
         assertThat(copyCountsAtRemoval).isEmpty();
         assertThat(destinationsByShard).containsExactly(Map.entry(COPIED_SHARD, "s1n1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move-shard %d s1n1", "rebalance --exclude s1n2,s1n3"})
+    void failsIfTheDestinationOfAMoveIsDead(String command) {
+        deadNodes = Set.of("s1n1");
+        copiedShard = REMOVED_NODE_SHARDS.getFirst();
+        remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 8);
+
+        assertThat(runCommand(command.replace("%d", Integer.toString(copiedShard))))
+                .isEqualTo(1);
+        assertThat(destinationsByShard).containsEntry(copiedShard, "s1n1");
+        assertThat(remainingCopyCount).hasPositiveValue();
     }
 
     @Test
@@ -186,7 +200,7 @@ class NodeRemovalTest {
     private Map<String, Object> createPlacement() {
         boolean copying = remainingCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         Map<String, Object> copy =
-                Map.of("shard", COPIED_SHARD, "source", "s1n2", "destination", "s1n1", "switched", true);
+                Map.of("shard", copiedShard, "source", "s1n2", "destination", "s1n1", "switched", true);
         return Map.of(
                 "moves",
                 copying ? List.of(copy) : List.of(),

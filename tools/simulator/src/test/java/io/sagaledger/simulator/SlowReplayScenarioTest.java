@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
-import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,7 +46,8 @@ class SlowReplayScenarioTest {
         var load = new FixedRateLoad(scenario, "s3n1");
         scenario.runFor(12 * SECOND);
         load.stopSubmitting();
-        long oldEpoch = streamStatuses(scenario).mapToLong(ShardStatus::epoch).max().orElseThrow();
+        long oldEpoch =
+                streamStatuses(scenario).mapToLong(ShardStatus::epoch).max().orElseThrow();
 
         scenario.cluster.getNodes().forEach(SimulatedNode::losePower);
         List<SimulatedNode> restarted = scenario.getNodes("s1n1", "s3n1", "s4n1", "s5n1");
@@ -58,7 +59,8 @@ class SlowReplayScenarioTest {
                 .toList();
         long elapsedNanos = 0;
         while (!streamStatuses(scenario)
-                .allMatch(status -> status.epoch() > oldEpoch && SagaStatistics.of(status).inFlight() == 0)) {
+                .allMatch(status ->
+                        status.epoch() > oldEpoch && SagaStatistics.of(status).inFlight() == 0)) {
             assertThat(elapsedNanos).isLessThan(120 * SECOND);
             workers.forEach(TaskGroup::suspendTasks);
             scenario.runFor(BATCH_NANOS);

@@ -213,7 +213,11 @@ public final class ClusterCommand {
                 moves.forEach(move -> table.addRow(move.shard(), move.source(), move.destination()));
                 System.out.println(table.formatRows());
             } else {
-                new MoveRunner(client, options.concurrency).runMoves(moves);
+                new MoveRunner(
+                                client,
+                                options.concurrency,
+                                connection.createConfig().retryTimeout())
+                        .runMoves(moves);
                 System.out.printf("Moved %d replicas.%n", moves.size());
             }
         }
@@ -226,7 +230,7 @@ public final class ClusterCommand {
             @Parameters(index = "1", paramLabel = "NODE") String destination)
             throws IOException, InterruptedException {
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
-            new MoveRunner(client, 1).runMove(shard, destination);
+            new MoveRunner(client, 1, connection.createConfig().retryTimeout()).runMove(shard, destination);
         }
         System.out.printf("Shard %d is on %s.%n", shard, destination);
     }
@@ -286,7 +290,8 @@ public final class ClusterCommand {
         // revoked.
         try (ClusterApi client = new ClusterApi(connection.createConfig());
                 ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
-            ClusterApi.Placement placement = client.getPlacement();
+            ClusterApi.Placement placement = BlockedMoves.awaitReverts(
+                    client, node -> client.findLocalState(node).or(() -> initialClient.findLocalState(node)));
             List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
             var progress = new ForcedRecoveryProgress(List.of(client, initialClient));

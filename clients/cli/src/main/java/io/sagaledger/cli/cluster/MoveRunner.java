@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
 final class MoveRunner {
@@ -17,17 +16,12 @@ final class MoveRunner {
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
     private final Set<String> probedDestinations = new HashSet<>();
-    private final @Nullable Duration destinationTimeout;
+    private final Duration destinationTimeout;
     private final Map<String, Long> firstFailureNanosByNode = new HashMap<>();
     private long version;
 
-    /** Creates a runner that waits indefinitely for a destination that does not answer. */
-    MoveRunner(ClusterApi client, int maxConcurrentMoves) {
-        this(client, maxConcurrentMoves, null);
-    }
-
     /** Creates a runner that fails if the destination of an unfinished move does not answer for {@code destinationTimeout}. */
-    MoveRunner(ClusterApi client, int maxConcurrentMoves, @Nullable Duration destinationTimeout) {
+    MoveRunner(ClusterApi client, int maxConcurrentMoves, Duration destinationTimeout) {
         if (maxConcurrentMoves < 1) {
             throw new IllegalArgumentException("--concurrency=%d must be positive".formatted(maxConcurrentMoves));
         }
@@ -91,9 +85,6 @@ final class MoveRunner {
 
     /** Throws if the destination of an unfinished move has exceeded {@link #destinationTimeout}. Only it can end the move. */
     private void checkDestinations(ClusterApi.Placement placement) throws IOException {
-        if (destinationTimeout == null) {
-            return;
-        }
         for (ClusterApi.Node node : placement.nodes()) {
             List<Integer> shards = listMovingShards(placement).stream()
                     .filter(shard -> node.id().equals(destinationsByShard.get(shard)))
