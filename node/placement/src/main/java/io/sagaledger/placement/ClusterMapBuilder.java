@@ -102,13 +102,13 @@ public final class ClusterMapBuilder {
         if (base.isMovingTo(shard, destination)) {
             return false;
         }
-        boolean reverts = unfinished != null && base.isSwitched(unfinished);
-        if (reverts) {
+        int voter = members[shard][site];
+        if (unfinished != null) {
             revertMove(unfinished);
         }
         if (members[shard][site] == destination) {
             moves.remove(shard);
-            return reverts;
+            return voter != destination;
         }
         moves.put(shard, new ClusterMap.Move(shard, members[shard][site], destination));
         return true;
