@@ -1,15 +1,48 @@
 # K15: Throughput collapses when all links suddenly fill
 
-Seen in [a rehearsal on real processes](../peer-transport.md#a-collapse-on-full-links). It is open, and has no test, because the simulator does not reproduce it.
+Seen in [a rehearsal on real processes](../peer-transport.md#a-collapse-on-full-links). The main cause is fixed. Owners can still change in the first seconds, and an election on full links can move further shards.
 
-## What was tried
+## How it showed
 
-Five simulated nodes with five shards got transfers with 1.9 kB of metadata at all sites for 20 s, without retries, from the moment at which every link was limited.
+Five nodes with 20 shards and `wan` delays shared four cores. One Java client per site sent 400 transfers/s in all, with 1.9 kB of random metadata, and `dev fault bandwidth=1.5 s1 s2 s3 s4 s5` limited every link for 36 to 45 s.
+By calculation such links carry about 220 of those transfers per second. Every transfer completed in the end, and all 200 balances matched.
 
-| Links | Offered | Completed | Refused with 429 | Changes of owner |
-|---|---|---|---|---|
-| 3.5 Mbit/s | 1,000/s | 18,193 | 1,807 | 0 |
-| 0.35 Mbit/s | 100/s | 1,631 | 369 | 0 |
+| Build | Transfers/s, per 3 s | Lost ownerships, returns included | Slowest saga, s |
+|---|---|---|---|
+| Before | 50 to 302 | 10 | 9 |
+| Before, with a log line per round trip | 0 to 229 | 61 | 21 |
+| Fixed, with that line | 0 to 223 | 30 | 38 |
+| Fixed, three runs | 98 to 373 | 0 | 5 to 7 |
+| Fixed, and s3 paused for 2.6 s | 27 to 309 | 8, all of s3's shards | 13 |
 
-Every request had its answer 5 s after the load ended. The simulator has neither the transport nor the admission controller, and the rehearsal points to both: heartbeats waited behind entries for
-longer than a lease, and the admission limit lapsed. The rehearsal was not repeated.
+Requests waited up to 51 s with and without the fix. That is the backlog of a client that offers twice the capacity and retries.
+
+The cluster simulator has no transport, so it shows none of this: 20 s at 3.5 or 0.35 Mbit/s changed no owner. The simulated session had a bottleneck in only one direction.
+
+## Cause
+
+`CongestionWindow` takes a delay for a longer route if it outlasts half of the rate, and then restores the window. With both directions full, acknowledgements wait in the opposite queue and arrive in bursts,
+so single rounds measured from under a tenth to several times the real rate. A low one made the queue part of the route, the window doubled, and heartbeats waited for 1 to 2 s. The second run did that 39 times.
+
+## Fix
+
+The delay must last for two more round trips at the low rate. In 36 simulated cases, heartbeats with a round trip above 500 ms fell from 11,106 to 541 after the first 5 s, and the utilization rose from 75 to 78%.
+
+The cost is that a route that really becomes longer is recognized later. After 70 to 200 ms more delay each way, the slowest frame takes 0.9 to 3.4 s instead of 0.5 to 1.8 s.
+
+## What remains
+
+- **The first seconds.** The window that suited the old bandwidth is already in flight, and can queue more than a lease. Only a window that is too small for a healthy link would prevent that.
+- **Elections.** Voters send a candidate the entries that it lacks, and on a full link those delay its other frames for longer than the 2 s after which a link has failed. In the third run, s3 became degraded, a shard had no owner
+  for seconds, s3's backlog reached 8 s, and nodes had no majority for up to 18 s, until the limit was lifted. That the elections caused this backlog is an inference.
+
+| Attempt | Result |
+|---|---|
+| Estimate the rate from the flight and the round trip | Halved the late heartbeats, and added nothing to the fix |
+| Stop the window's growth while the round trip is long | 2,608 late heartbeats instead of 541 |
+| Repeat no log extension on a busy link | No change: the backlog is not reported until the first large frame has arrived |
+
+## Tests
+
+`SessionTest.keepsQueueShortOnceBothDirectionsAreFull` failed without the fix. `SessionTest.keepsQueueShortWhenBandwidthFallsToASixthInBothDirections` and
+`DegradedNetworkTest.keepsOtherLeadersWhileAnElectionExtendsLogsOverFullLinks` are expected to fail.

@@ -35,6 +35,28 @@ class DegradedNetworkTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K15", withExceptions = MultipleFailuresError.class)
+    void keepsOtherLeadersWhileAnElectionExtendsLogsOverFullLinks() {
+        var fullCluster = new TestCluster(1, GROUP_COUNT);
+        fullCluster.usesDefaultConfig = true;
+        fullCluster.getMemberNodes(0).forEach(TestNode::startProcess);
+        fullCluster.runUntil(fullCluster::isBalanced);
+        long term = fullCluster.getNode(2).statuses.get(2).term();
+        fullCluster.payloadBytes = 1_000;
+        fullCluster.dropsDataFrame = (source, destination, _) -> source == SICK_NODE && destination < 3;
+        IntStream.range(0, 200).forEach(_ -> fullCluster.getNode(SICK_NODE).proposeEntry(SICK_NODE));
+        fullCluster.runFor(200);
+
+        fullCluster.dataBytesPerMillisecond = 50;
+        fullCluster.getNode(SICK_NODE).crashProcess();
+        fullCluster.runFor(20_000);
+
+        assertThat(fullCluster.findOwner(SICK_NODE)).isNotEqualTo(NodeIds.NONE);
+        long laterTerm = fullCluster.getNode(2).statuses.get(2).term();
+        assertAll(() -> assertThat(laterTerm).isEqualTo(term));
+    }
+
+    @Test
     void movesNoGroupWhenAllLinksAreSlowAndLossy() {
         List<Long> terms = getTerms();
         Arrays.fill(cluster.sendLossProbabilities, 0.05);

@@ -18,6 +18,12 @@ final class CongestionWindow {
     /** A loss behind a queue of this length shows that the queue has overflowed. */
     private static final long OVERFLOW_QUEUE_DELAY_NANOS = 10 * SessionLimits.MILLISECOND_NANOS;
 
+    /**
+     * A queue has this long to drain after the rate has halved. Until then the acknowledged packets were sent at the higher rate, and a
+     * queue on the way back can hold up their acknowledgements, so that the rate only seems low.
+     */
+    private static final int DRAIN_ROUND_TRIPS = 2;
+
     /** The link counts as full for this long after a decrease, and twice as long each time that it is soon full again. */
     private static final long MIN_FULL_NANOS = 5_000 * SessionLimits.MILLISECOND_NANOS;
 
@@ -69,6 +75,9 @@ final class CongestionWindow {
 
     /** The delivery rate when the present queue was detected, or 0 if there is none. */
     private double queueStartBytesPerNano;
+
+    /** Since when a queue has lasted at half of that rate. */
+    private long drainStartNanos;
 
     private long deliveredCount;
     private long lostCount;
@@ -144,6 +153,7 @@ final class CongestionWindow {
             drainQueue(queueDelayNanos, bytesPerNano, nowNanos);
             return;
         }
+        drainStartNanos = nowNanos;
         // A round without a loss does not show that a short queue has drained.
         if (queueDelayNanos <= OVERFLOW_QUEUE_DELAY_NANOS) {
             queueStartBytesPerNano = 0;
@@ -161,7 +171,10 @@ final class CongestionWindow {
     private void drainQueue(long queueDelayNanos, double bytesPerNano, long nowNanos) {
         if (queueStartBytesPerNano == 0) {
             queueStartBytesPerNano = bytesPerNano;
-        } else if (bytesPerNano < queueStartBytesPerNano / 2 || (long) windowBytes == MIN_BYTES) {
+            drainStartNanos = nowNanos;
+        } else if (bytesPerNano >= queueStartBytesPerNano / 2 && (long) windowBytes > MIN_BYTES) {
+            drainStartNanos = nowNanos;
+        } else if (nowNanos - drainStartNanos >= DRAIN_ROUND_TRIPS * round.rttNanos) {
             // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
             delays.acceptDelay(queueDelayNanos, round.rttNanos);
             round.queueDelayNanos = 0;

@@ -3,6 +3,7 @@ package io.sagaledger.transport.session;
 import static io.sagaledger.transport.session.SimulatedSession.HEARTBEAT_LANE;
 import static io.sagaledger.transport.session.SimulatedSession.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** All times are simulated. The load is that of one node pair at 60,000 transfers/s, over the longest link. */
 class SessionTest {
@@ -153,6 +156,29 @@ class SessionTest {
 
         // A longer delay would end the leases.
         assertThat(getLatencyMillis(HEARTBEAT_LANE, 1)).isLessThan(465);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 200000", "20, 400000", "80, 200000"})
+    void keepsQueueShortOnceBothDirectionsAreFull(long oneWayMillis, long bytesPerSecond) {
+        fillBothDirections(oneWayMillis, bytesPerSecond);
+        runLoad(7_000);
+        session.deliveries.clear();
+
+        runLoad(15_000);
+
+        assertThat(getLatencyMillis(HEARTBEAT_LANE, 1)).isLessThan(465);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K15", withExceptions = MultipleFailuresError.class)
+    void keepsQueueShortWhenBandwidthFallsToASixthInBothDirections() {
+        fillBothDirections(80, 133_000);
+
+        runLoad(4_000);
+
+        long latencyMillis = getLatencyMillis(HEARTBEAT_LANE, 1);
+        assertAll(() -> assertThat(latencyMillis).isLessThan(465));
     }
 
     @Test
@@ -301,12 +327,26 @@ class SessionTest {
     }
 
     /** Sends frames and heartbeats that contain their send time, and then waits for one second. */
-    private void runLoad(long durationMillis) {
-        long endNanos = session.nowNanos + durationMillis * MILLISECOND;
-        session.repeatTask(
+    private void fillBothDirections(long oneWayMillis, long bytesPerSecond) {
+        session.oneWayNanos = oneWayMillis * MILLISECOND;
+        SimulatedSession opposite = session.createOppositeSession();
+        addFrames(opposite, Long.MAX_VALUE);
+        runLoad(2_000);
+        session.deliveries.clear();
+        session.bytesPerSecond = bytesPerSecond;
+        opposite.bytesPerSecond = bytesPerSecond;
+    }
+
+    private void addFrames(SimulatedSession target, long endNanos) {
+        target.repeatTask(
                 1_000 * MILLISECOND / FRAMES_PER_SECOND,
                 endNanos,
-                () -> session.sender.addFrame(DATA_LANE, 0, createPayload(FRAME_BYTES), session.nowNanos));
+                () -> target.sender.addFrame(DATA_LANE, 0, createPayload(FRAME_BYTES), target.nowNanos));
+    }
+
+    private void runLoad(long durationMillis) {
+        long endNanos = session.nowNanos + durationMillis * MILLISECOND;
+        addFrames(session, endNanos);
         session.repeatTask(
                 50 * MILLISECOND,
                 endNanos,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A real sender and receiver, joined by a simulated link with a delay, loss and a bottleneck. */
 final class SimulatedSession {
@@ -64,6 +65,7 @@ final class SimulatedSession {
     private final SessionReceiver receiver;
     private final Direction forward = new Direction(true);
     private final Direction backward = new Direction(false);
+    private @Nullable SimulatedSession opposite;
     private int segmentBytes = ETHERNET_SEGMENT_BYTES;
     private boolean streamOpen = true;
     private long eventCount;
@@ -90,7 +92,27 @@ final class SimulatedSession {
         }
     }
 
+    /** Returns a session in the other direction, which runs with this one. The acknowledgements of each pass the other's bottleneck. */
+    SimulatedSession createOppositeSession() {
+        var session = new SimulatedSession(random.nextLong());
+        session.oneWayNanos = oneWayNanos;
+        session.opposite = this;
+        opposite = session;
+        return session;
+    }
+
     void runFor(long durationMillis) {
+        if (opposite == null) {
+            runEvents(durationMillis);
+            return;
+        }
+        for (long step = 0; step < durationMillis; step++) {
+            runEvents(1);
+            opposite.runEvents(1);
+        }
+    }
+
+    private void runEvents(long durationMillis) {
         long endNanos = nowNanos + durationMillis * MILLISECOND;
         while (events.element().nanos() <= endNanos) {
             Event event = events.remove();
@@ -144,6 +166,12 @@ final class SimulatedSession {
 
     private static long getPollNanos(long dueNanos, long intervalNanos) {
         return intervalNanos == 0 ? dueNanos : Math.ceilDiv(dueNanos, intervalNanos) * intervalNanos;
+    }
+
+    private long enqueueBytes(long byteCount, long sendNanos) {
+        busyUntilNanos = Math.max(busyUntilNanos, sendNanos)
+                + (bytesPerSecond == 0 ? 0 : byteCount * 1_000 * MILLISECOND / bytesPerSecond);
+        return busyUntilNanos;
     }
 
     private void scheduleEvent(long nanos, Runnable action) {
@@ -231,15 +259,13 @@ final class SimulatedSession {
 
         /** Returns when the packet has left the bottleneck. */
         private long passBottleneck(Carrier carrier, int packetBytes) {
-            if (!fromSender) {
-                return nowNanos;
-            }
             long byteCount = (long) packetBytes + PACKET_OVERHEAD_BYTES;
+            if (!fromSender) {
+                return opposite == null ? nowNanos : opposite.enqueueBytes(byteCount, nowNanos);
+            }
             datagramBytes += carrier == Carrier.DATAGRAM ? byteCount : 0;
             streamBytes += carrier == Carrier.STREAM ? byteCount : 0;
-            busyUntilNanos = Math.max(busyUntilNanos, nowNanos)
-                    + (bytesPerSecond == 0 ? 0 : byteCount * 1_000 * MILLISECOND / bytesPerSecond);
-            return busyUntilNanos;
+            return enqueueBytes(byteCount, nowNanos);
         }
 
         private void deliverPacket(Carrier carrier, byte[] bytes) {
