@@ -50,6 +50,10 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
         @Nullable
         Verdict verdict;
 
+        /** When that verdict was requested, and whether the endpoint delays it. */
+        long verdictRequestNanos;
+
+        boolean verdictDelayed;
         boolean finished;
 
         WaitingSaga(String transferId, long lookupNanos) {
@@ -94,6 +98,8 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
             }
         }
         saga.verdict = decision.verdict();
+        saga.verdictRequestNanos = nowNanos;
+        saga.verdictDelayed = decision.delayMillis() > 0;
         saga.epoch = request.epoch();
         saga.deadlineMillis = request.deadlineMillis();
         return decision;
@@ -170,7 +176,11 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
             } else if (!checkResult(result)) {
                 saga.finished = true;
             } else if (result.state.isTerminal()) {
-                recordLatency(nowNanos);
+                // After a takeover, an earlier request also waits for the endpoint's delay. The new verdict is timed
+                // itself.
+                if (!saga.verdictDelayed || saga.verdictRequestNanos - getScheduledNanos() <= 0) {
+                    recordLatency(nowNanos);
+                }
                 finishSaga(result, nowNanos);
             } else if (getRequest() instanceof CreateSaga) {
                 reportViolation("a terminal state", result);
