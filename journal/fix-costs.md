@@ -26,3 +26,14 @@ The same comparison with the fixes up to F129:
 | Bytes written per transfer and replica | 672 (439 to 1,068) | 739 (451 to 808) |
 
 Again no run had a failed request or a violation. The bytes written vary by a factor of 2.4 on 0.3.0 alone, so neither comparison shows whether they have changed.
+
+At 280,000/s, with `--accounts 8000000 --duration-s 30` and the fixes up to F167:
+
+| Median (range) | 0.3.0 | With the fixes |
+|---|---|---|
+| p50, ms | 345 (340 to 506) | 352 (346 to 499) |
+| p99, ms | 464 (458 to 877) | 488 (466 to 873) |
+| CPU per transfer, µs | 84.4 (82.1 to 84.9) | 85.3 (84.2 to 87.5) |
+| Bytes written per transfer and replica | 167 (160 to 167) | 165 (160 to 166) |
+
+The first run of each had 1 to 2 cores of CPU steal, and the others none. In that run the fixed build refused 47,735 requests during the warm-up, and 0.3.0 none. No other request failed, and no run had a violation.
