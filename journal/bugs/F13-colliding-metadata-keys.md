@@ -41,3 +41,10 @@ The same tester showed that a new owner posted its inherited requests together w
 
 A further such tester showed that a notice which had failed alone for 5 s then always shared a post with refused ones, because each success of new calls raised the size of the repeated posts.
 Such calls now have a size limit of their own. `EndpointQueueTest.deliversACallThatHasFailedAsOftenAsTheRefusedOnesWhileNewCallsSucceed` shows it.
+
+## Slow refusals
+
+A model acting as an independent tester refused five lines after 1.5 s each, and 7 to 24 of another bank's 1,500 payments expired. A post that failed after its repetition was due was never split.
+It is now split into 16 parts, because each step takes seconds. The parts count towards the 32 splits without a success. A post of more than 16 lines needs several steps, so refusals that take 5 s can still outlast a timeout of 10 s there.
+
+`EndpointQueueTest.deliversValidCallsInTimeBesideCallsThatAreRefusedSlowly` shows it.

@@ -39,6 +39,9 @@ final class EndpointQueue {
     /** Enough to isolate several refused calls of a full post. An outage costs twice as many posts before the backoff starts. */
     private static final int MAX_SPLITS_WITHOUT_SUCCESS = 32;
 
+    /** Each step takes seconds if the endpoint refuses slowly, so halving would outlast the deadlines. */
+    private static final int OVERDUE_POST_PART_COUNT = 16;
+
     private static final int MIN_PURGE_SIZE = 4096;
 
     private static final class Post {
@@ -55,7 +58,7 @@ final class EndpointQueue {
     private final int participantId;
     private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
     private final ResumedCalls resumedCalls = new ResumedCalls();
-    /** The halves of failed posts, which are posted without a delay. */
+    /** The parts of failed posts, which are posted without a delay. */
     private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>();
 
     private int splitsSinceSuccess;
@@ -145,22 +148,32 @@ final class EndpointQueue {
         }
     }
 
-    /** Repeats the calls of a failed post in two halves, unless the endpoint itself seems to fail. */
+    /** Repeats the calls of a failed post in smaller posts, unless the endpoint itself seems to fail. */
     private boolean trySplitPost(Post post) {
-        int callCount = post.calls.size();
-        if (callCount == 1
+        boolean overdue = !recentPosts.contains(post);
+        List<ScheduledCall> calls = post.calls.stream()
+                .filter(call -> isNewestCopy(call, overdue))
+                .map(call -> call.withDuplicate(false))
+                .toList();
+        int callCount = calls.size();
+        if (callCount <= 1
                 || splitsSinceSuccess >= MAX_SPLITS_WITHOUT_SUCCESS
                 || splitPosts.size() >= MAX_OPEN_POSTS
-                || !recentPosts.contains(post)
-                || post.calls.stream().allMatch(ScheduledCall::isSuspect)) {
+                || calls.stream().allMatch(ScheduledCall::isSuspect)) {
             return false;
         }
-        splitsSinceSuccess++;
+        int partCount = Math.min(callCount, overdue ? OVERDUE_POST_PART_COUNT : 2);
+        splitsSinceSuccess += partCount - 1;
         endPost(post, _ -> true);
-        post.calls.replaceAll(call -> call.withDuplicate(false));
-        splitPosts.add(post.calls.subList(0, callCount / 2));
-        splitPosts.add(post.calls.subList(callCount / 2, callCount));
+        for (int part = 0; part < partCount; part++) {
+            splitPosts.add(calls.subList(part * callCount / partCount, (part + 1) * callCount / partCount));
+        }
         return true;
+    }
+
+    /** Only the newest copy of a call is repeated. */
+    private static boolean isNewestCopy(ScheduledCall call, boolean postIsOverdue) {
+        return !postIsOverdue || call.duplicate();
     }
 
     /** An overdue post stays open, because its endpoint may only be slow. The worker's ticks make this run often enough. */
@@ -256,8 +269,7 @@ final class EndpointQueue {
         openPostCount--;
         boolean overdue = !recentPosts.remove(post);
         for (ScheduledCall call : post.calls) {
-            // Only the newest copy of a call is repeated.
-            if (!recordAnswer.test(call) && (!overdue || call.duplicate())) {
+            if (!recordAnswer.test(call) && isNewestCopy(call, overdue)) {
                 resumedCalls.add(call.withDuplicate(false));
             }
         }

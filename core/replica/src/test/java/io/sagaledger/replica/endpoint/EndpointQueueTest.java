@@ -10,7 +10,10 @@ import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -193,6 +196,51 @@ class EndpointQueueTest {
                     .as("undelivered calls at millis=%d, against the arrivals of 2 s", millis)
                     .isLessThan(2_000 / validIntervalMillis);
         }
+    }
+
+    /** The default timeout of a transfer is 10 s. */
+    @ParameterizedTest
+    @CsvSource({"0,1500,20", "0,5000,20", "1200,1200,20", "0,1500,1"})
+    void deliversValidCallsInTimeBesideCallsThatAreRefusedSlowly(
+            int answerDelayMillis, int refusalDelayMillis, int intervalMillis) {
+        Map<Post, Integer> dueMillisByPost = new LinkedHashMap<>();
+        var undeliveredMillis = new TreeSet<Integer>();
+        for (int millis = 0; millis < 40_000; millis++) {
+            if (millis % intervalMillis == 0) {
+                scheduler.addNewCall(owner, new Call(1, millis));
+                undeliveredMillis.add(millis);
+            }
+            if (millis % 6_000 == 0) {
+                scheduler.addNewCall(owner, new Call(1, -1 - millis));
+            }
+            advanceTime(1);
+            for (Post post : posts) {
+                boolean refused = listNumbers(post).stream().anyMatch(number -> number < 0);
+                dueMillisByPost.put(post, millis + (refused ? refusalDelayMillis : answerDelayMillis));
+            }
+            posts.clear();
+            for (Post post : List.copyOf(dueMillisByPost.keySet())) {
+                if (!dueMillisByPost.remove(post, millis)) {
+                    continue;
+                }
+                if (listNumbers(post).stream().anyMatch(number -> number < 0)) {
+                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                } else {
+                    listNumbers(post).forEach(undeliveredMillis::remove);
+                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                }
+            }
+
+            assertThat(undeliveredMillis.headSet(millis - 9_000))
+                    .as("arrival times of the calls that are undelivered at millis=%d", millis)
+                    .isEmpty();
+        }
+    }
+
+    private static List<Integer> listNumbers(Post post) {
+        return post.batch().lines().stream()
+                .map(line -> ((Call) line.call()).number())
+                .toList();
     }
 
     @ParameterizedTest
