@@ -27,3 +27,6 @@ The same tester showed that the JDK accepts a certificate for the address in the
 
 `AdminClient` had the same mistake. `AdminTransport` now selects its addresses with `NodeAddresses` too. `LauncherIT.operatorCommandConnectsToTheSecondAddressOfAHostName` shows it.
 A model acting as an independent tester showed that probing `/readyz` there hid a drained node, and one without a quorum from `force-recovery`. These commands now probe `/healthz`.
+
+Another such tester showed that a first address which drops packets made `cluster status` report a healthy node as down, and hid it from `force-recovery`, because only a refused request was repeated.
+A GET is now repeated at the next address after any failure. `LauncherIT.operatorCommandReadsFromTheSecondAddressIfTheFirstIsSilent` shows it.

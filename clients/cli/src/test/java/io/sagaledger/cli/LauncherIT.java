@@ -12,6 +12,7 @@ import io.sagaledger.transport.Certificates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -161,6 +162,25 @@ class LauncherIT {
                         + "--url http://node.test:${URL##*:} --retry-timeout-s 3");
 
         assertThat(output).contains("403");
+    }
+
+    @Test
+    void operatorCommandReadsFromTheSecondAddressIfTheFirstIsSilent() throws Exception {
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+        int port = node.getAddress().getPort();
+        node.createContext("/v1/cluster", exchange -> sendBody(exchange, """
+                {"nodes":[{"id":"s1n1","host":"node.test","api_port":%d,"shards":[]}],"moves":[]}
+                """.formatted(port)));
+        node.createContext("/v1/cluster/local", exchange -> sendBody(exchange, "{\"blocked_shards\":[]}"));
+
+        try (var _ = new ServerSocket(port, 0, InetAddress.ofLiteral("127.0.0.2"))) {
+            String output = runShell(
+                    0,
+                    "SAGALEDGER_JAVA_OPTIONS=-Djdk.net.hosts.file=hosts ./sagaledger cluster force-recovery s1n1 "
+                            + "--accept-data-loss --url $URL");
+
+            assertThat(output).contains("s1n1 has no blocked recovery");
+        }
     }
 
     @Test

@@ -34,7 +34,7 @@ final class AdminTransport implements AutoCloseable {
         firstAddressClient = config.createHttpClientBuilder().build();
     }
 
-    /** A node receives {@code request} at most once. After a failure, later requests go to the next address that has a node, ready or not. */
+    /** A node receives {@code request} at most once, unless it is a GET. After a failure, later requests go to the next address that has a node, ready or not. */
     HttpResponse<byte[]> sendRequest(URI node, AdminRequest request) throws IOException, InterruptedException {
         NodeAddresses addresses =
                 addressesByNode.computeIfAbsent(node, url -> new NodeAddresses(config, url, "/healthz"));
@@ -42,9 +42,10 @@ final class AdminTransport implements AutoCloseable {
         try {
             return sendToDestination(addresses, destination, request);
         } catch (IOException exception) {
+            boolean wasRefused =
+                    exception.getCause() != null && exception.getCause().getCause() instanceof ConnectException;
             if (addresses.recordConnectFailure(destination.target())
-                    && exception.getCause() != null
-                    && exception.getCause().getCause() instanceof ConnectException) {
+                    && (wasRefused || request.method().equals("GET"))) {
                 return sendToDestination(addresses, new Destination(node, addresses.getTarget()), request);
             }
             throw exception;
