@@ -25,6 +25,12 @@ Cost: of two updates of one account that wait through the same stall of over abo
 An update of a pipelined HTTP/1.1 connection always carries its wait, and gets 503 after 4 s. A model acting as an independent reviewer proposed this: a node cannot see that a client has left while further
 requests precede the end of its input. The cost is that a pipeline with several updates of one account, or a backlog of over 4 s, gets 503 for some.
 
+Models acting as independent testers found two more ways around it:
+
+- A pause filled the receive window, and the rest of the input waited in the sender's kernel. It arrived after the node had emptied its socket, so a 10 s old unfreeze counted as new. A connection that received 16 KiB during
+  an interruption now stays stale for 5 s after it, at the cost of 503 for its updates in that time. `StaleUpdateTest.refusesAnUpdateThatFollowsALargeBacklogOfAPause` shows it.
+- A shard forgot a freeze at the freeze's deadline, but an unfreeze that had waited has a later one. It now remembers an update 4 s longer. `OvertakenUpdateTest.refusesAnUpdateThatWaitedAfterTheDeadlineOfTheOneThatOvertookIt` shows it.
+
 ## What remains
 
 No fix is possible for a delay outside the node. Take two runs: in one a proxy holds an unfreeze until after the freeze, and in the other the

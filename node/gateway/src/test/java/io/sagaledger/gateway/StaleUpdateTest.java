@@ -130,6 +130,27 @@ class StaleUpdateTest extends GatewayTestBase {
         assertThat(backend.fencedWrites).allMatch(write -> write.waitMillis() >= 400);
     }
 
+    /** A sender's kernel keeps what exceeds the receive window, and sends it only after the node has emptied its socket. */
+    @Test
+    void refusesAnUpdateThatFollowsALargeBacklogOfAPause() throws Exception {
+        String body = toJson(READ_LINE.replace("}", " ".repeat(300) + "}").repeat(100));
+        String batch = "POST /v1/batch" + HEADERS + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+
+        CompletableFuture<Void> resume = pauseEventLoops(eventLoops);
+        Socket earlySocket = sendRaw(batch);
+        Socket lateSocket = sendRaw(batch);
+        Thread.sleep(PAUSE_MILLIS);
+        resume.complete(null);
+        Thread.sleep(500);
+        writeUpdate(earlySocket);
+
+        assertThat(readResponses(earlySocket)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 503");
+        assertThat(backend.fencedWrites).isEmpty();
+        Thread.sleep(6_000);
+        writeUpdate(lateSocket);
+        assertThat(readResponses(lateSocket)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200");
+    }
+
     @Test
     void refusesUpdatesThatWaitedForAStalledListener() throws Exception {
         // The listener has the first event loop, so the next connection gets the second.

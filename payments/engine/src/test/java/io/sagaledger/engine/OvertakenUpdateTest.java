@@ -58,6 +58,20 @@ class OvertakenUpdateTest {
     }
 
     @Test
+    void refusesAnUpdateThatWaitedAfterTheDeadlineOfTheOneThatOvertookIt() {
+        cluster.activateLevel(FeatureLevel.LATEST);
+        cluster.submitRequest(fenceWrite(FREEZE));
+        cluster.advanceTime(3_700);
+        var stalled = new FencedWrite(
+                REOPEN, cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS, null, FencedWrite.TIMEOUT_MILLIS);
+        cluster.advanceTime(3_900);
+        cluster.submitRequest(fenceWrite(new UpdateAccount(SAME_SHARD_PAYEE, AccountStatus.FROZEN, null)));
+
+        assertProblem(cluster.submitRequest(stalled), ErrorCode.NO_QUORUM);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.FROZEN);
+    }
+
+    @Test
     void protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead() {
         cluster.activateLevel(FeatureLevel.LATEST);
         FencedWrite delayed = fenceWrite(REOPEN);

@@ -8,6 +8,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -15,13 +16,20 @@ import java.util.function.BooleanSupplier;
  * first handler of a connection, and of the listening socket, whose connections inherit its bound.
  *
  * <p>Three observations show an empty queue: a read that does not fill its buffer, an accept that finds no connection, and a poll that
- * reports every readable socket but not this one.
+ * reports every readable socket but not this one. None counts shortly after an interruption that may have filled the receive window,
+ * because the sender's kernel then has more input of the same age.
  */
 final class ArrivalTracker extends ChannelDuplexHandler {
     private static final int MAX_ACCEPTS_PER_POLL = 16;
 
     /** An age that precedes the interruption time of every {@link InterruptionMonitor}. */
     private static final long UNKNOWN_AGE_NANOS = Long.MAX_VALUE / 2;
+
+    /** A quarter of the initial receive window of TCP and of HTTP/2. */
+    private static final int MIN_BACKLOG_BYTES = 16 << 10;
+
+    /** Allows a send buffer of 4 MiB to arrive from the most distant site. */
+    private static final long BACKLOG_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final AttributeKey<Long> EARLIEST_CONNECT_NANOS =
             AttributeKey.valueOf(ArrivalTracker.class, "earliestConnectNanos");
@@ -33,6 +41,8 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     private long lastActiveTick;
     private long lastCountedTick = -1;
     private int acceptedCount;
+    /** The bytes that may have waited through the last interruption. */
+    private long staleByteCount;
 
     /** {@code hasUnprocessedInput} tells whether a later handler still holds input that was read earlier. */
     ArrivalTracker(InterruptionMonitor monitor, BooleanSupplier hasUnprocessedInput) {
@@ -73,7 +83,7 @@ final class ArrivalTracker extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (monitor.getCompletePollTick() > lastActiveTick) {
+        if (monitor.getCompletePollTick() > lastActiveTick && !mayHaveRemoteBacklog()) {
             queueEmptyNanos = monitor.getCompletePollNanos();
         }
         lastActiveTick = monitor.getTickCount();
@@ -89,11 +99,23 @@ final class ArrivalTracker extends ChannelDuplexHandler {
                                     ? earliestArrivalNanos - UNKNOWN_AGE_NANOS
                                     : earliestArrivalNanos);
             acceptedCount++;
-        } else if (((ByteBuf) message).isWritable()) {
-            // The read did not fill its buffer.
-            recordEmptyQueue();
+        } else {
+            recordRead((ByteBuf) message);
         }
         context.fireChannelRead(message);
+    }
+
+    private void recordRead(ByteBuf input) {
+        staleByteCount = monitor.wasInterruptedAfter(queueEmptyNanos) ? staleByteCount + input.readableBytes() : 0;
+        // A writable buffer is one that the read did not fill.
+        if (input.isWritable() && !mayHaveRemoteBacklog()) {
+            recordEmptyQueue();
+        }
+    }
+
+    private boolean mayHaveRemoteBacklog() {
+        return staleByteCount >= MIN_BACKLOG_BYTES
+                && monitor.wasInterruptedAfter(System.nanoTime() - BACKLOG_DRAIN_NANOS);
     }
 
     @Override

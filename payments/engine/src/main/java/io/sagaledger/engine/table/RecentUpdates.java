@@ -48,8 +48,10 @@ public final class RecentUpdates {
             return;
         }
         long timeMillis = context.getTimeMillis();
+        // An update that this one has overtaken can have waited for up to TIMEOUT_MILLIS, and its deadline is that much
+        // later.
         while (!deadlineMillisByTarget.isEmpty()
-                && deadlineMillisByTarget.firstEntry().getValue() <= timeMillis) {
+                && deadlineMillisByTarget.firstEntry().getValue() + FencedWrite.TIMEOUT_MILLIS <= timeMillis) {
             deadlineMillisByTarget.pollFirstEntry();
         }
         // A node whose clock is ahead must not block the updates of the others.
