@@ -15,6 +15,28 @@ The reverse was a needless wait too. A leader that was replaying kept its group 
 
 No frame changes. The first node to finish its replay can own most shards until the others have caught up.
 
-The time to open the data and to replay the log is unchanged, so a restart on few cores can still take longer than 30 s. The power loss at 60,000/s was not measured again.
+A third wait showed in the runs below. If the source of its copy was disconnected for a moment, a recovery without one site collected all replies again and jumped the term again; on starved nodes the terms ended up to 400,000 ahead of the clock.
+Any peer with an equally long log now replaces the source, as after a complete quorum. The quorum itself is unchanged.
 
-Test: `ReplayHandoverTest`.
+## Measurements
+
+`bench` now reports `resumptions`, with both times. These are single runs of `--workload peak --accounts 100000` with a power-off of all sites and a restart of four, on four cores for the nodes, the proxy and the generator together.
+The host's other cores were overloaded.
+
+| Cluster | Restart to majority | Restart to the last interrupted saga | Majority to that saga | Violations |
+|---|---|---|---|---|
+| 5 nodes, 15 shards, 3,000/s | 41.6 s | 58.3 s | 16.7 s | None |
+| 15 nodes, 60 shards, 1,000/s, before the third fix | 72.9 s | Not within the run | Above 30 s | 786 |
+| 15 nodes, 60 shards, 3,000/s, before the third fix; the fifth site started after 42 s | 60.3 s | Not within the run | Above 30 s | 1,022 |
+
+The majority counts only once a node's API reports it. In the second run each node had 0.3 cores, its API listened after 32 s, and its links timed out repeatedly. Even a first start without data took 26 s.
+All violations of the third run, and 721 of the second, are sagas that exceeded the 30 s. The other 65 are 22 holds that were still crediting at the final lookup, and their 43 accounts, which had changed by the time of the balance check.
+
+## What remains
+
+The promise is still broken on few cores. Checkpoints bound the log in bytes and not in replay time, and no shard serves before its replay ends. Only a faster start or more frequent checkpoints can shorten that, and neither was tried, because both are work on speed.
+
+## Tests
+
+`ReplayHandoverTest`, `ResumptionTrackerTest` and `GenerationTest.copiesFromAnotherPeerIfTheSourceFailsAfterRebootsWithOneSiteAway`.
+`SlowReplayScenarioTest.finishesInterruptedSagasWithTheDefaultCheckpointInterval` is expected to fail: its slow workers need 54 s, and 5 s with a short log.
