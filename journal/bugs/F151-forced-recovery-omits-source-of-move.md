@@ -20,6 +20,6 @@ The revert [needs no control shard](K16-reboot-during-a-move.md#a-total-power-lo
 
 Such a move must be started again after the recovery. The gossip has more bytes during a move, which 0.3.0 ignores; both nodes need this release. A source that does not run is omitted like any absent node.
 
-## Test
+## Tests
 
-`UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds`.
+`UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds` and `NodeRemovalTest.forcesNoRecoveryBeforeABlockedMoveIsReverted`.

@@ -147,6 +147,15 @@ class NodeRemovalTest {
         assertThat(copyCountsAtRemoval).containsExactly(0);
     }
 
+    @Test
+    void forcesNoRecoveryBeforeABlockedMoveIsReverted() {
+        remainingCopyCount.set(4);
+
+        assertThat(runCommand("force-recovery --accept-data-loss")).isZero();
+
+        assertThat(remainingCopyCount).hasValue(0);
+    }
+
     private int runCommand(String command) {
         return runCommand(command, 0);
     }
@@ -163,7 +172,8 @@ class NodeRemovalTest {
     private void serveRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             Object body = switch (exchange.getRequestURI().getPath()) {
-                case "/v1/cluster/local" -> Map.of();
+                case "/v1/cluster/local" ->
+                    Map.of("recovering_shards", List.of(copiedShard), "blocked_shards", List.of());
                 case "/v1/cluster/plan" -> createPlan(exchange.getRequestURI().getQuery());
                 case "/v1/cluster/moves" -> {
                     JsonNode move = JSON.readTree(exchange.getRequestBody());
