@@ -11,9 +11,10 @@ By calculation such links carry about 220 of those transfers per second. Every t
 |---|---|---|---|
 | Before | 50 to 302 | 10 | 9 |
 | Before, with a log line per round trip | 0 to 229 | 61 | 21 |
-| Fixed, with that line | 0 to 223 | 30 | 38 |
-| Fixed, three runs | 98 to 373 | 0 | 5 to 7 |
-| Fixed, and s3 paused for 2.6 s | 27 to 309 | 8, all of s3's shards | 13 |
+| First fix, with that line | 0 to 223 | 30 | 38 |
+| First fix, three runs | 98 to 373 | 0 | 5 to 7 |
+| First fix, and s3 paused for 2.6 s | 27 to 309 | 8, all of s3's shards | 13 |
+| Final fix | 163 to 340 | 0 | 10 |
 
 Requests waited up to 51 s with and without the fix. That is the backlog of a client that offers twice the capacity and retries.
 
@@ -26,9 +27,10 @@ so single rounds measured from under a tenth to several times the real rate. A l
 
 ## Fix
 
-The delay must last for two more round trips at the low rate. In 36 simulated cases, heartbeats with a round trip above 500 ms fell from 11,106 to 541 after the first 5 s, and the utilization rose from 75 to 78%.
+The window stays at the low rate for two round trips, and the delay must outlast them. In 36 simulated cases, heartbeats with a round trip above 500 ms fell from 11,106 to 690 after the first 5 s, and the utilization rose from 75 to 78%.
 
-The cost is that a route that really becomes longer is recognized later. After 70 to 200 ms more delay each way, the slowest frame takes 0.9 to 3.4 s instead of 0.5 to 1.8 s.
+The cost is that a route that really becomes longer is recognized later. After 70 to 200 ms more delay each way, the slowest frame takes 0.9 to 2.0 s instead of 0.5 to 1.8 s. With such delays on one site under `peak` at 3,000/s,
+the slowest transfer took 3.8 s instead of 2.9 s, and none missed.
 
 ## What remains
 
@@ -38,8 +40,9 @@ The cost is that a route that really becomes longer is recognized later. After 7
 
 | Attempt | Result |
 |---|---|
-| Estimate the rate from the flight and the round trip | Halved the late heartbeats, and added nothing to the fix |
-| Stop the window's growth while the round trip is long | 2,608 late heartbeats instead of 541 |
+| The first fix: keep shrinking the window, and restart the two round trips at every faster round | 541 late heartbeats, but the slowest transfer after a longer route took 7 s |
+| Estimate the rate from the flight and the round trip | Halved the late heartbeats, and added nothing to the first fix |
+| Stop the window's growth while the round trip is long | 2,608 late heartbeats, with the first fix |
 | Repeat no log extension on a busy link | No change: the backlog is not reported until the first large frame has arrived |
 
 ## Tests

@@ -76,8 +76,10 @@ final class CongestionWindow {
     /** The delivery rate when the present queue was detected, or 0 if there is none. */
     private double queueStartBytesPerNano;
 
-    /** Since when a queue has lasted at half of that rate. */
-    private long drainStartNanos;
+    /** Whether the rate has fallen to half of that during the present queue, and when. */
+    private boolean rateHalved;
+
+    private long halvedNanos;
 
     private long deliveredCount;
     private long lostCount;
@@ -153,7 +155,7 @@ final class CongestionWindow {
             drainQueue(queueDelayNanos, bytesPerNano, nowNanos);
             return;
         }
-        drainStartNanos = nowNanos;
+        rateHalved = false;
         // A round without a loss does not show that a short queue has drained.
         if (queueDelayNanos <= OVERFLOW_QUEUE_DELAY_NANOS) {
             queueStartBytesPerNano = 0;
@@ -171,15 +173,18 @@ final class CongestionWindow {
     private void drainQueue(long queueDelayNanos, double bytesPerNano, long nowNanos) {
         if (queueStartBytesPerNano == 0) {
             queueStartBytesPerNano = bytesPerNano;
-            drainStartNanos = nowNanos;
-        } else if (bytesPerNano >= queueStartBytesPerNano / 2 && (long) windowBytes > MIN_BYTES) {
-            drainStartNanos = nowNanos;
-        } else if (nowNanos - drainStartNanos >= DRAIN_ROUND_TRIPS * round.rttNanos) {
-            // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
-            delays.acceptDelay(queueDelayNanos, round.rttNanos);
-            round.queueDelayNanos = 0;
-            restoreWindow(queueStartBytesPerNano, nowNanos);
+        } else if (rateHalved) {
+            if (nowNanos - halvedNanos >= DRAIN_ROUND_TRIPS * round.rttNanos) {
+                // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
+                delays.acceptDelay(queueDelayNanos, round.rttNanos);
+                round.queueDelayNanos = 0;
+                restoreWindow(queueStartBytesPerNano, nowNanos);
+                rateHalved = false;
+            }
             return;
+        } else if (bytesPerNano < queueStartBytesPerNano / 2 || (long) windowBytes == MIN_BYTES) {
+            rateHalved = true;
+            halvedNanos = round.startNanos;
         }
         // A long queue proves that the present rate is the capacity. A short queue is left, which keeps the link busy.
         double capacity = queueDelayNanos > 2 * MAX_QUEUE_DELAY_NANOS ? bytesPerNano : peakBytesPerNano;
