@@ -8,7 +8,32 @@ each. A [rehearsal](../runbook-rehearsal.md) left 90 of 200 balances unexplained
 `bench` kept the first 50 messages, so a flood of one kind hid any other. It now writes every message to `<output>.violations.log`, counts them by kind, and keeps 50 of each in its report.
 `ViolationLogTest` shows that.
 
+## The repeated runs
+
+They ran on four cores of a shared host, with five nodes, 20 shards and TLS, and read back every key. The power loss is `--fault T:power-off:s1,s2,s3,s4,s5`, a restart without s2 after 2 or 3 s, and s2's restart later.
+
+| `bench --workload` | Faults | Misses | Keys | Violations |
+|---|---|---|---|---|
+| `peak --rate 30000 --retry-storm 2` | The power loss | 5.6 M | 2,407,512 | 0 |
+| `peak --rate 12000 --follow-events` | The power loss | 2.0 M | 1,323,752 | 0 |
+| `peak --rate 9000 --retry-storm 1 --follow-events` | The power loss | 249,423 | 514,880 | 0 |
+| `peak` at 3,000 or 4,000/s, ten runs | [Starved nodes](K20-one-fault-fails-requests-on-starved-hosts.md#on-real-processes), paused, cut-off or slow sites | Up to 60,828 | 2.6 M | 0 |
+| `noisy-neighbor`, and `zombie` twice | [Their own](T6-unexplained-benchmark-results.md) | Up to 1,754 | 1.6 M | 0 |
+| `peak --rate 5000` | All disks wiped during the final check | Not read | | 1: the check did not finish, with 503 |
+| The same | The cluster replaced by a new one during the final check | Not read | | 1: the check did not finish, with 401 |
+
+In the first three runs no node reported a majority for 48, 70 and 15 s, and the 30 s of a saga restart after such a time. They therefore say little about late sagas.
+
+**The rehearsal.** 3,670 acknowledged transfers moved money among 200 accounts, and a forced recovery lost 5 s of writes on three of five shards. 116 balances then differed from the client's ledger. 755 keys
+were lost, and `/v1/losses` listed 324 missing debits. Those explained every balance exactly. After a retry of the lost keys, all 200 matched the ledger, no loss remained and the deep audit passed.
+
 ## Open
 
-The runs have not been repeated, so those violations still have no cause. No test can show them, because no broken promise is known.
+| Earlier count | State |
+|---|---|
+| 90 of 200 balances | The repetition explains such a difference by the writes that a forced recovery discards. |
+| 38,799 and 737 | Every kept message was a late saga after a total power loss; see [long cycles](../long-cycles.md) and K14 in [the list](README.md). The others cannot be read any more. |
+| 69,792 and 125,110 | **No cause.** The disks were wiped during those final checks, but that gave one violation here. A new cluster that accepts the old token should give one per key; that was not run. |
+
+No test can show them, because no broken promise is known.
 [T1](T1-bench-misjudges-archived-sagas.md) covers the other weaknesses of `bench`.

@@ -1,6 +1,6 @@
 # K20: One fault fails requests elsewhere on machines with CPU steal
 
-Seen in [the promise check](../promise-check.md) and [the soak runs](../soak.md), at 60,000 transfers/s. The part that the simulator shows is fixed. Those runs were not repeated.
+Seen in [the promise check](../promise-check.md) and [the soak runs](../soak.md), at 60,000 transfers/s. The part that the simulator shows is fixed. It is open where the other sites have too little CPU time for the load.
 
 ## What the simulator shows
 
@@ -18,9 +18,23 @@ A call waits until the worker has had no quorum for 1 s. It is not sent meanwhil
 
 The cost is that a site that is really cut off refuses 1 s later: after 1.5 s in one run of `bench`, where P7 allows 3 s.
 
+## On real processes
+
+Five nodes with 20 shards, TLS and `dev fault loss=0.1` on every link shared four cores with `bench --workload peak`. The nodes of s1, s3 and s5 were stopped and continued by signals, for times within 50% of the given means.
+In the runs with faults, s2 was paused for 17 s, and later s4 was cut off for 15 s. Each cell is one run, and none had a violation.
+
+| Running / stopped, ms | Rate | Misses without the faults | Misses with them |
+|---|---|---|---|
+| 30/10, 20/20, 20/30 | 3,000/s | 0 | 0, twice. The slowest transfers took 2.2 and 2.8 s, and 2.6 s without the faults. |
+| 20/30, 40/120, 100/280, before the second fix of [K23](K23-starved-node-keeps-shards.md) | 4,000/s | 0, but the three starved nodes answered 13,000 attempts with 503 or 504. Builds took part of the cores. | 0 |
+| The same, after that fix | 3,000/s | 5,199 | 60,828 |
+
+In the first row's last run, the metrics of s1, s3 and s5 had no 429, 503 or 504 during the load.
+
 ## What remains
 
-The simulator has no admission controller, so it cannot show the 429s of the real runs, and nothing shows that they have ended. Longer pauses are failures of further sites.
+In the last row, the 429s continued between the faults too. With one site away, only one node had enough CPU time, and the starved ones kept their shards or got them back, because most of their peers lagged as well.
+That is the remainder of K23, and its test is expected to fail. The load was not 60,000/s, and the steal was not real.
 
 ## Tests
 
