@@ -14,7 +14,7 @@ By calculation such links carry about 220 of those transfers per second. Every t
 | First fix, with that line | 0 to 223 | 30 | 38 |
 | First fix, three runs | 98 to 373 | 0 | 5 to 7 |
 | First fix, and s3 paused for 2.6 s | 27 to 309 | 8, all of s3's shards | 13 |
-| Final fix | 163 to 340 | 0 | 10 |
+| Final fix, two runs | 123 to 353 | 0; and 9, of which 6 came before the limit | 10, 11 |
 
 Requests waited up to 51 s with and without the fix. That is the backlog of a client that offers twice the capacity and retries.
 
