@@ -15,8 +15,7 @@ It now syncs an `Announcement` with the previous incarnation before it announces
 | Unverified | Unverified, because a rollback of the destination's machine can hide its votes. The site counts as one rebooted host. |
 | Unwitnessed or lost | Lost, if an incarnation was announced |
 
-No quorum rule changed. The announcement follows the hard states in their WAL record, only during such a recovery. 0.3.0 ignores those bytes and drops them, and a source of 0.3.0 takes the value for "unverified" as another node's
-incarnation; both only block as before. The recovery of a lost disk takes one more sync.
+No quorum rule changed. The announcement follows the hard states in their WAL record, so it is stored only from level 4; below that, a restart of the destination blocks as before. The recovery of a lost disk takes one more sync.
 
 ## A total power loss during a move
 

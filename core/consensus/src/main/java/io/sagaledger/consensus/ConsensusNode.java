@@ -281,6 +281,11 @@ public final class ConsensusNode implements ConsensusCommands {
         fenceHandler = handler;
     }
 
+    /** Lets a replica that restarts during its first recovery still {@linkplain #tryAbandonRecovery abandon} it. The WAL then needs feature level 4. */
+    public void enableStoredAnnouncements() {
+        node.wal.enableAnnouncements();
+    }
+
     /** Sets who saves an abandoned tail. Its replica joins the new generation only after {@link #onTailSaved}. The handler must not re-enter. */
     public void setTailHandler(Consumer<AbandonedTail> handler) {
         node.tailHandler = handler;

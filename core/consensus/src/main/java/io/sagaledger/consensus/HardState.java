@@ -39,10 +39,10 @@ record HardState(
                 : states;
     }
 
-    /** The announcements follow only if there is one. Earlier releases ignore them, and their next record discards them, which is safe. */
-    static void writeStates(List<HardState> states, ByteWriter writer) {
+    /** The announcements follow only if there is one. A record without them discards earlier ones, which is safe. */
+    static void writeStates(List<HardState> states, boolean withAnnouncements, ByteWriter writer) {
         writer.writeList(states, HardState::writeTo);
-        if (states.stream().anyMatch(state -> state.announcement != null)) {
+        if (withAnnouncements && states.stream().anyMatch(state -> state.announcement != null)) {
             states.forEach(state -> writer.writeNullable(state.announcement, Announcement::writeTo));
         }
     }

@@ -110,10 +110,10 @@ final class Recovery {
         return false;
     }
 
-    /** Returns whether the predecessor's disk would complete the quorum, or would give a forced recovery a greater log than this replica's. */
+    /** Returns whether the predecessor's disk would complete the quorum, or would give a forced recovery more than this replica, which may be empty. */
     private boolean prefersPredecessor(EntryId predecessorLast) {
         return evaluateQuorum(DiskState.INTACT) != RecoveryQuorum.INSUFFICIENT
-                || (!state.log.getLastId().isAtLeast(predecessorLast)
+                || ((state.log.getLastIndex() == 0 || !state.log.getLastId().isAtLeast(predecessorLast))
                         && replies.size() + 1 >= QUORUM_SIZE
                         && IntStream.range(0, SITE_COUNT)
                                 .noneMatch(site -> isReplyExpected(site, RecoveryQuorum.PROBABLE)));

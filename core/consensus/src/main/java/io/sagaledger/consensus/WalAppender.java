@@ -21,10 +21,15 @@ final class WalAppender {
     private long requestedPosition;
     private long syncedPosition;
     private long progressNanos;
+    private boolean storesAnnouncements;
 
     WalAppender(WalWriter writer, NodeTime time) {
         this.writer = writer;
         this.time = time;
+    }
+
+    void enableAnnouncements() {
+        storesAnnouncements = true;
     }
 
     long appendEntry(int group, EntryId previous, LogEntry entry) {
@@ -37,7 +42,7 @@ final class WalAppender {
 
     long appendHardStates(List<HardState> states) {
         header.writeCode(WalRecordType.HARD_STATES);
-        HardState.writeStates(states, header);
+        HardState.writeStates(states, storesAnnouncements, header);
         return appendRecord(NO_PAYLOAD);
     }
 

@@ -16,7 +16,7 @@ sealed interface AgentMessage {
     /**
      * The revision of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame.
      *
-     * @param retainedLogs of the switched moves from the sender to the receiver; encoded only if there is one, and ignored by earlier releases
+     * @param retainedLogs of the switched moves from the sender to the receiver; empty below feature level 4, and encoded only if there is one
      */
     record Gossip(MapRevision revision, List<Integer> heardNodes, List<RetainedLog> retainedLogs)
             implements AgentMessage {}

@@ -24,7 +24,7 @@ final class MoveDriver {
     private final ControlClient control;
     private final FailureDetector failures;
 
-    /** The last entry of the replica that each move's source retains. A source of an earlier release reports none. */
+    /** The last entry of the replica that each move's source retains. A source reports none below feature level 4. */
     private final Map<ClusterMap.Move, LogPosition> sourcePositionsByMove = new HashMap<>();
 
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);

@@ -5,6 +5,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
@@ -87,6 +88,9 @@ public final class PlacementAgent {
 
     /** Starts {@code consensus}, which has replayed its WAL and has no thread yet. */
     public void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
+        if (isLevel4Active()) {
+            consensus.enableStoredAnnouncements();
+        }
         replicas.startReplicas(consensus, diskState);
     }
 
@@ -171,10 +175,17 @@ public final class PlacementAgent {
             // A node whose map has no current address of any peer cannot ask for a newer one.
             sendMap(peer);
         }
-        reportRetainedLogs();
+        if (isLevel4Active()) {
+            environment.postToConsensus(ConsensusNode::enableStoredAnnouncements);
+            reportRetainedLogs();
+        }
         moves.advanceMoves(map, this::adoptMap);
         rereplication.onTick(map);
         cleaner.onTick();
+    }
+
+    private boolean isLevel4Active() {
+        return environment.getFeatureLevel() >= FeatureLevel.LEVEL_4;
     }
 
     /** Tells the destination of each switched move from this node how much the replica here holds. */

@@ -20,6 +20,9 @@ public interface PlacementEnvironment {
     /** Returns the heap that this node's tables may use, and the free space of its data volume. */
     Footprint measureCapacity();
 
+    /** Returns the highest feature level that this node knows its cluster to use. */
+    int getFeatureLevel();
+
     /** Returns the size of the files of the local replica of {@code shard}. */
     long measureDiskBytes(int shard);
 

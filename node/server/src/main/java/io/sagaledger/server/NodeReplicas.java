@@ -128,6 +128,7 @@ final class NodeReplicas {
                 threads,
                 context.transport,
                 context.membership,
+                context.featureLevel::getLevel,
                 this::reportStorageError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(

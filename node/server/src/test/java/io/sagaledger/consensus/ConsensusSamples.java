@@ -25,18 +25,19 @@ public final class ConsensusSamples {
                     new GoldenWalWriter(golden, type.name()), new NodeTime(new SystemClock(OptionalLong.empty())));
             getAppendAction(type).accept(appender);
         }
-        new WalAppender(
-                        new GoldenWalWriter(golden, "HARD_STATES/announced"),
-                        new NodeTime(new SystemClock(OptionalLong.empty())))
-                .appendHardStates(List.of(new HardState(
-                        7,
-                        new int[] {0, 1, 2, 3, 4},
-                        3,
-                        NodeIds.NONE,
-                        Incarnations.INITIAL,
-                        DiskState.LOST,
-                        0,
-                        new Announcement(9, true))));
+        var levelFourAppender = new WalAppender(
+                new GoldenWalWriter(golden, "HARD_STATES/announced"),
+                new NodeTime(new SystemClock(OptionalLong.empty())));
+        levelFourAppender.enableAnnouncements();
+        levelFourAppender.appendHardStates(List.of(new HardState(
+                7,
+                new int[] {0, 1, 2, 3, 4},
+                3,
+                NodeIds.NONE,
+                Incarnations.INITIAL,
+                DiskState.LOST,
+                0,
+                new Announcement(9, true))));
     }
 
     private static Consumer<WalAppender> getAppendAction(WalRecordType type) {

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,10 +21,34 @@ class UnfinishedMoveScenarioTest {
     private static final int SHARD = 1;
 
     /** Node 1 of each site hosts every shard. */
-    private final Scenario scenario =
-            new Scenario(1, new ClusterConfig(3, 5, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT));
+    private static final ClusterConfig CONFIG =
+            new ClusterConfig(3, 5, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
 
-    private final long account = scenario.createAccount(SHARD);
+    private Scenario scenario = new Scenario(1, CONFIG);
+    private long account = scenario.createAccount(SHARD);
+
+    @Test
+    void forcedRecoveryPrefersTheSourceToAnEmptyDestinationBelowLevel4() {
+        scenario = new Scenario(
+                1, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
+        account = scenario.createAccount(SHARD);
+
+        forcedRecoveryKeepsWhatOnlyTheSourceHolds(0);
+    }
+
+    /** The destination has installed a checkpoint, which lacks the newest account. */
+    @Test
+    void forcedRecoveryPrefersTheSourceToAPartialCopy() {
+        IntStream.range(0, 100).forEach(_ -> account = scenario.createAccount(SHARD));
+        switchVoter();
+        scenario.runFor(50 * MILLISECOND);
+        scenario.runUntil(
+                () -> scenario.getNode("s1n2").findProcess().getAppliedIndex(SHARD) > 0, Scenario.TIMEOUT_NANOS);
+
+        loseOtherSitesAndForceRecovery();
+
+        assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
 
     /** The source has the only copy of the shard. */
     @ParameterizedTest
@@ -28,6 +56,13 @@ class UnfinishedMoveScenarioTest {
     void forcedRecoveryKeepsWhatOnlyTheSourceHolds(int lossDelayMillis) {
         switchVoter();
         scenario.runFor(lossDelayMillis * MILLISECOND);
+
+        loseOtherSitesAndForceRecovery();
+
+        assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
+    private void loseOtherSitesAndForceRecovery() {
         List<SimulatedNode> wiped = scenario.getNodes("s2n1", "s3n1", "s4n1", "s5n1");
         wiped.forEach(SimulatedNode::wipeDisk);
         scenario.cluster.allowLostEntries();
@@ -36,8 +71,6 @@ class UnfinishedMoveScenarioTest {
 
         scenario.cluster.getNodes().forEach(node -> node.findProcess().forceRecovery());
         scenario.runFor(5 * SECOND);
-
-        assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
     }
 
     @ParameterizedTest

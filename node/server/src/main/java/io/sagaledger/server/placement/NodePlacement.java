@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Connects the placement agent to the node's threads and sockets. */
 public final class NodePlacement implements PlacementEnvironment {
@@ -26,6 +27,7 @@ public final class NodePlacement implements PlacementEnvironment {
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
+    private final IntSupplier featureLevel;
     private final Consumer<Throwable> onFatalError;
     private long nextTickNanos = System.nanoTime();
 
@@ -35,12 +37,14 @@ public final class NodePlacement implements PlacementEnvironment {
             NodeThreads threads,
             PeerTransport transport,
             Membership membership,
+            IntSupplier featureLevel,
             Consumer<Throwable> onFatalError) {
         this.dataDirectory = dataDirectory;
         this.replicaHeapBytes = replicaHeapBytes;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
+        this.featureLevel = featureLevel;
         this.onFatalError = onFatalError;
     }
 
@@ -72,6 +76,11 @@ public final class NodePlacement implements PlacementEnvironment {
     @Override
     public void sendFrame(int node, byte[] frame) {
         transport.sendFrame(node, Lane.SHARD, GOSSIP_WORKER, frame);
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return featureLevel.getAsInt();
     }
 
     @Override

@@ -415,6 +415,13 @@ public final class NodeProcess {
         }
 
         @Override
+        public int getFeatureLevel() {
+            return getReplicaStatuses().stream()
+                    .mapToInt(ShardStatus::featureLevel)
+                    .reduce(node.getFeatureLevels().initialLevel(), Math::max);
+        }
+
+        @Override
         public Footprint measureCapacity() {
             return node.getCapacity();
         }
