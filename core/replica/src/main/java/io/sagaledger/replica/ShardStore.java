@@ -24,6 +24,12 @@ public interface ShardStore extends HistoryWriter {
     @FunctionalInterface
     interface Restorer<T> {
         T restore(LogPosition position, Supplier<ByteReader> chunks);
+
+        /**
+         * Frees the state that an installation replaces, because the heap may not hold both. It runs on the worker thread before
+         * {@link #restore}. From then on the installation succeeds or stops the node.
+         */
+        default void releaseState() {}
     }
 
     /** Restores the checkpoint at which the store was opened, or returns null if there is none. */

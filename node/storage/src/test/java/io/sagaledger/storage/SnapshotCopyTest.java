@@ -2,12 +2,17 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.file.Checksums;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +139,33 @@ class SnapshotCopyTest {
         assertThat(receiver.installSnapshot(0)).isFalse();
         assertThat(receiver.installSnapshot(2)).isFalse();
         receiver.verifyHistory();
+    }
+
+    @Test
+    void releasesOldStateOnlyBeforeARestorationThatWillBeCommitted() {
+        List<String> events = new ArrayList<>();
+        var restorer = new ShardStore.Restorer<String>() {
+            @Override
+            public void releaseState() {
+                events.add("release");
+            }
+
+            @Override
+            public String restore(LogPosition position, Supplier<ByteReader> chunks) {
+                events.add("restore");
+                return "installed";
+            }
+        };
+        long historyBytes = source.node.store.getNextOffset();
+        receiver.node.store.installSnapshot(0, 0, restorer, events::add, () -> events.add("failed"));
+        cluster.runUntil(() -> receiver.node.disk.getTotalBytes(TestNode.SHARD_PATH) > historyBytes * 3 / 4);
+        cluster.lossProbability = 1;
+        cluster.runUntil(() -> events.contains("failed"));
+        cluster.lossProbability = 0;
+        receiver.node.store.installSnapshot(0, 0, restorer, events::add, () -> events.add("failed"));
+        cluster.runUntil(() -> events.contains("installed"));
+
+        assertThat(events).containsExactly("failed", "release", "restore", "installed");
     }
 
     @Test

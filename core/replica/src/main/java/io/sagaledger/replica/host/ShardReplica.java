@@ -53,6 +53,7 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,10 @@ final class ShardReplica implements ReplicaView {
     private final StateHashComparator hashes;
 
     private ShardState state;
-    private EntryApplier applier;
+    private @Nullable EntryApplier applier;
+
+    /** The last status of a machine that was released for an installation, until the snapshot replaces it. */
+    private @Nullable ShardStatus releasedStatus;
     /** The thread that posts endpoint calls reads its lease. */
     private volatile GroupStatus status = GroupStatus.INITIAL;
 
@@ -225,9 +229,9 @@ final class ShardReplica implements ReplicaView {
                 status.recovering() || installing,
                 serving,
                 status.servingSiteMask(),
-                getMachine().getFeatureLevel(),
+                releasedStatus == null ? getMachine().getFeatureLevel() : releasedStatus.featureLevel(),
                 context.getConfig().featureLevels().maxSupportedLevel(),
-                getMachine().getStatistics());
+                releasedStatus == null ? getMachine().getStatistics() : releasedStatus.statistics());
     }
 
     void executeCall(Call call, Consumer<Reply> callback) {
@@ -295,7 +299,7 @@ final class ShardReplica implements ReplicaView {
             ownership.removeOwner();
         }
         advanceStoreTime(entry.timeMillis());
-        applier.applyEntry(entry);
+        Objects.requireNonNull(applier).applyEntry(entry);
         waiters.deliverNotifications();
         ownership.onEntryApplied(entry);
         if (newEpoch) {
@@ -361,7 +365,7 @@ final class ShardReplica implements ReplicaView {
         checkpointer.runWhenIdle(() -> store.installSnapshot(
                 sourceNode,
                 state.getPosition().index(),
-                this::restoreState,
+                new SnapshotRestorer(),
                 this::finishInstallation,
                 () -> finishInstallation(null)));
     }
@@ -377,6 +381,7 @@ final class ShardReplica implements ReplicaView {
             return;
         }
         state = installed;
+        releasedStatus = null;
         onStateReplaced();
         LogPosition position = installed.getPosition();
         LOGGER.info("Installed a snapshot of shard={} at index={}", shard, position.index());
@@ -439,7 +444,9 @@ final class ShardReplica implements ReplicaView {
             sender.onTick();
         }
         receiver.onTick();
-        capacity.onTick();
+        if (releasedStatus == null) {
+            capacity.onTick();
+        }
         reconciliation.onTick();
         ownership.onTick();
         uploads.onTick();
@@ -483,6 +490,21 @@ final class ShardReplica implements ReplicaView {
             sender.sendMessage(destination, marker);
         }
         sender.sendMessage(destination, getChannels().appendMessage(destination, message));
+    }
+
+    private final class SnapshotRestorer implements ShardStore.Restorer<ShardState> {
+        @Override
+        public void releaseState() {
+            ownership.removeOwner();
+            releasedStatus = getStatus();
+            applier = null;
+            state.releaseMachine();
+        }
+
+        @Override
+        public ShardState restore(LogPosition position, Supplier<ByteReader> chunks) {
+            return restoreState(position, chunks);
+        }
     }
 
     private final class Observer implements ApplyObserver {

@@ -5,11 +5,13 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a shard: a function of its committed log alone. {@link EntryApplier} changes it. */
 public final class ShardState {
     private final ChannelState channels;
-    private final ReplicatedStateMachine machine;
+    private @Nullable ReplicatedStateMachine machine;
     private LogPosition position;
 
     public ShardState(LogPosition position, ChannelState channels, ReplicatedStateMachine machine) {
@@ -27,11 +29,16 @@ public final class ShardState {
     }
 
     public ReplicatedStateMachine getMachine() {
-        return machine;
+        return Objects.requireNonNull(machine, "the machine was released for a snapshot installation");
+    }
+
+    /** Leaves only the position and the channels usable. */
+    public void releaseMachine() {
+        machine = null;
     }
 
     public long computeHash() {
-        return machine.getStateHash() ^ channels.computeHash();
+        return getMachine().getStateHash() ^ channels.computeHash();
     }
 
     public void beginEntry(LogEntry entry) {
@@ -40,10 +47,11 @@ public final class ShardState {
                     "entry index=%d does not follow appliedIndex=%d".formatted(entry.index(), position.index()));
         }
         position = new LogPosition(entry.index(), entry.term(), entry.timeMillis());
-        machine.beginEntry(entry.timeMillis(), entry.leaderSite(), entry.term());
+        getMachine().beginEntry(entry.timeMillis(), entry.leaderSite(), entry.term());
     }
 
     public Snapshot takeSnapshot() {
-        return new RuntimeState(machine.getFeatureLevel(), channels).takeSnapshot(machine.takeSnapshot());
+        return new RuntimeState(getMachine().getFeatureLevel(), channels)
+                .takeSnapshot(getMachine().takeSnapshot());
     }
 }

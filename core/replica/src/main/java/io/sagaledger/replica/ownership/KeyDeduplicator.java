@@ -115,6 +115,12 @@ final class KeyDeduplicator {
     }
 
     private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
+        // A lookup can outlast the ownership, and the machine that an installation releases.
+        if (ports.replica().isInstallingSnapshot()) {
+            reservedHashes.remove(keyHash);
+            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+            return;
+        }
         ForwardRefusal refusal = used ? null : checkNewWrite(forwarded);
         if (!used && refusal == null) {
             appendWrite(forwarded, keyHash);

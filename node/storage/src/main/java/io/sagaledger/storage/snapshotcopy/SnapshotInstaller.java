@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Installs a peer's checkpoint: copy its state, copy the missing history, restore, index the new history, and commit. Until
+ * Installs a peer's checkpoint: copy its state, copy the missing history, index the new history, restore, and commit. Until
  * the final rename it writes only a temporary file and data beyond the local end of history, which the next start discards,
  * so a failure or crash at any step leaves the store as it was. One installation runs at a time, and one of its steps.
  */
@@ -166,21 +166,33 @@ public final class SnapshotInstaller {
             OffsetRange addedRange = new OffsetRange(parameters.localHistory().endOffset(), history.endOffset());
             context.submitTask(
                     runFiles.selectBuildQueue(history, addedRange),
-                    () -> commitInstallation(checkpoint, history, addedRange));
+                    () -> indexHistory(checkpoint, history, addedRange));
         }
 
-        private void commitInstallation(Checkpoint checkpoint, HistoryView history, OffsetRange addedRange)
+        private void indexHistory(Checkpoint checkpoint, HistoryView history, OffsetRange addedRange)
                 throws IOException {
-            Result<T> result;
+            CheckpointMetadata metadata;
+            List<Run> runs;
             try {
-                T state = checkpoint.restoreState(parameters.restorer());
-                result = new Result<>(state, correctSegmentEnds(checkpoint), runFiles.buildRuns(history, addedRange));
+                metadata = correctSegmentEnds(checkpoint);
+                runs = runFiles.buildRuns(history, addedRange);
             } catch (MalformedDataException | DamagedPageException | ArchiveException damage) {
                 context.reportWarning("discarding a copied snapshot: " + damage.getMessage());
                 copiedEndPage = copiedStartPage;
                 abortInstallation(checkpoint);
                 return;
             }
+            context.postToWorker(() -> {
+                parameters.restorer().releaseState();
+                context.submitTask(
+                        context.queues().checkpoints(), () -> commitInstallation(checkpoint, metadata, runs));
+            });
+        }
+
+        /** The replica has no state to continue with, so a failure stops the node, which restarts from its own checkpoint. */
+        private void commitInstallation(Checkpoint checkpoint, CheckpointMetadata metadata, List<Run> runs)
+                throws IOException {
+            Result<T> result = new Result<>(checkpoint.restoreState(parameters.restorer()), metadata, runs);
             checkpoints.commitCheckpoint(checkpoint);
             context.postToWorker(() -> parameters.onInstalled().accept(result));
         }
