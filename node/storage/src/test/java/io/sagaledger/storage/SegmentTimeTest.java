@@ -81,14 +81,27 @@ class SegmentTimeTest {
         assertAll(() -> assertThat(retained).isTrue());
     }
 
-    /** Returns whether the segment times prove that all deleted records precede the end of the idle period. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheTimeOfADeletedSegmentAfterLaterOnesLeaveTheNodes(boolean installsSnapshot) throws IOException {
+        shard.replicas.forEach(replica -> replica.featureLevel = FeatureLevel.LEVEL_4);
+
+        assertThat(isRetainedAfterIdlePeriod(installsSnapshot, 4 * ArchivingShard.LOCAL_SECONDS))
+                .isTrue();
+    }
+
     private boolean isRetainedAfterIdlePeriod(boolean installsSnapshot) throws IOException {
+        return isRetainedAfterIdlePeriod(installsSnapshot, 3);
+    }
+
+    /** Returns whether the segment times prove that all deleted records precede the end of the idle period. */
+    private boolean isRetainedAfterIdlePeriod(boolean installsSnapshot, int activeSeconds) throws IOException {
         shard.runSeconds(1, 108 - FIRST_RECENT_ENTRY);
         shard.timeMillis += 1_000L * ABSENCE_SECONDS;
         long idleMillis = shard.timeMillis;
         shard.keySeconds = RETENTION_SECONDS;
         shard.historySeconds = RETENTION_SECONDS;
-        shard.runSeconds(3, 40);
+        shard.runSeconds(activeSeconds, 40);
         TestReplica replica = shard.replicas.getLast();
 
         if (installsSnapshot) {

@@ -80,8 +80,11 @@ public final class ShardArchive implements Closeable {
 
     /** Returns the time from the end of the oldest complete history file to the cut, or 0 if there is no such file. */
     public long getOldestFileAgeMillis() {
-        List<HistoryState.SegmentEnd> segmentEnds =
-                checkpoint.metadata().history().segmentEnds();
+        // Without its catalog, the history omits the end of the archive's last expired segment.
+        List<HistoryState.SegmentEnd> segmentEnds = getHistory()
+                .withCatalog(ArchiveCatalog.EMPTY)
+                .dropPagesBefore(getHistory().firstPage())
+                .segmentEnds();
         return segmentEnds.isEmpty()
                 ? 0
                 : getPosition().timeMillis() - segmentEnds.getFirst().timeMillis();

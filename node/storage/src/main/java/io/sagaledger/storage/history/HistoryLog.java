@@ -293,7 +293,7 @@ public final class HistoryLog {
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
-            segmentEnds = HistoryState.dropSegmentEndsBefore(segmentEnds, page);
+            segmentEnds = HistoryState.dropSegmentEndsBefore(segmentEnds, page, catalog);
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }
     }

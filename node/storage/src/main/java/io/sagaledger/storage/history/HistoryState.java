@@ -6,13 +6,14 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.block.StoredBlock;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The part of a checkpoint that describes history.
  *
  * @param firstPage the oldest retained page
  * @param tailPage the incomplete page at {@code streamEndOffset}. Keeping it here means that no segment page is written twice.
- * @param segmentEnds the last dropped segment and the retained sealed ones, oldest first
+ * @param segmentEnds the last expired segment, the last dropped one and the retained sealed ones, oldest first
  * @param openBlock the records after the pages, in the form of {@link OpenBlock#toByteArray}
  */
 public record HistoryState(
@@ -88,16 +89,25 @@ public record HistoryState(
                 Math.max(firstPage, page),
                 streamEndOffset,
                 tailPage,
-                dropSegmentEndsBefore(segmentEnds, page),
+                dropSegmentEndsBefore(segmentEnds, page, catalog),
                 openBlock,
                 catalog);
     }
 
-    /** Keeps the last element at or before {@code page}, which bounds the time of the dropped records. */
-    static List<SegmentEnd> dropSegmentEndsBefore(List<SegmentEnd> segmentEnds, long page) {
+    /**
+     * Keeps the last element at or before {@code page}, which bounds the time of the dropped records, and the one at the first page of
+     * {@code catalog}, which bounds the time of the records that the archive has deleted too.
+     */
+    static List<SegmentEnd> dropSegmentEndsBefore(List<SegmentEnd> segmentEnds, long page, ArchiveCatalog catalog) {
         long droppedCount =
                 segmentEnds.stream().filter(end -> end.endPage() <= page).count();
-        return segmentEnds.stream().skip(Math.max(0, droppedCount - 1)).toList();
+        long skippedCount = Math.max(0, droppedCount - 1);
+        return Stream.concat(
+                        segmentEnds.stream()
+                                .limit(skippedCount)
+                                .filter(end -> end.endPage() == catalog.bounds().firstPage()),
+                        segmentEnds.stream().skip(skippedCount))
+                .toList();
     }
 
     public HistoryView createView(SegmentFiles files) {
