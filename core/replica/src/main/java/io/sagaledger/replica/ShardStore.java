@@ -50,6 +50,9 @@ public interface ShardStore extends HistoryWriter {
      */
     void advanceTime(long timeMillis, long keyCutoffMillis, long historyCutoffMillis);
 
+    /** Sets the term of the records that follow. Call it before the first log entry of each term. */
+    void setAppliedTerm(long term);
+
     /** Returns whether background writes are so far behind that the shard must admit no new work. */
     boolean isBacklogged();
 

@@ -67,6 +67,7 @@ final class FileShardStore implements ShardStore, Closeable {
     private final LocalReads localReads;
     private final ArchiveReads archiveReads;
     private long firstKeyOffset;
+    private volatile long appliedTerm;
 
     /** Opens the files and discards everything after the checkpoint, which the replica applies again from the log. */
     FileShardStore(
@@ -90,7 +91,8 @@ final class FileShardStore implements ShardStore, Closeable {
                 segments,
                 latest == null ? metadata.history() : latest.readCorrectedHistory(context.timeReader(), segments));
         history.advanceTime(metadata.position().timeMillis());
-        repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
+        repair = new HistoryRepair(
+                context, history, this::getHistoryTerm, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
         localReads = new LocalReads(context);
         archiveReads = new ArchiveReads(context, archive);
@@ -136,7 +138,13 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     ShardSource getSource() {
-        return new ShardSource(context, checkpoints, segments, repair);
+        return new ShardSource(
+                context, checkpoints, segments, repair, this::getHistoryTerm, history::getWrittenEndPage);
+    }
+
+    /** Returns the term of the last entry that the history includes. Thread-safe. */
+    private long getHistoryTerm() {
+        return Math.max(appliedTerm, checkpoints.getMetadata().position().term());
     }
 
     CheckpointMetadata getCheckpointMetadata() {
@@ -219,6 +227,11 @@ final class FileShardStore implements ShardStore, Closeable {
                 .extendIndexedHistory(history.createLocalView())
                 .findFirstOffsetAt(keyCutoffMillis);
         index.setFirstKeyOffset(firstKeyOffset);
+    }
+
+    @Override
+    public void setAppliedTerm(long term) {
+        appliedTerm = term;
     }
 
     @Override

@@ -33,6 +33,9 @@ final class TestReplica {
     /** The level that its checkpoints declare, or 0 for none. */
     int featureLevel;
 
+    /** The term of its checkpoints. */
+    long term = 1;
+
     /** From this entry on, most records also have a row. */
     private final int firstRowEntry;
 
@@ -114,7 +117,7 @@ final class TestReplica {
         };
         AtomicBoolean durable = new AtomicBoolean();
         node.store.writeCheckpoint(
-                new LogPosition(state.size(), 1, node.cluster.logTimeMillis), snapshot, () -> durable.set(true));
+                new LogPosition(state.size(), term, node.cluster.logTimeMillis), snapshot, () -> durable.set(true));
         return node.waitUntil(durable::get);
     }
 

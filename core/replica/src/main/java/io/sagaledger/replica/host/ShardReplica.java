@@ -297,6 +297,7 @@ final class ShardReplica implements ReplicaView {
         boolean newEpoch = entry.term() != previous.term();
         if (newEpoch) {
             ownership.removeOwner();
+            store.setAppliedTerm(entry.term());
         }
         advanceStoreTime(entry.timeMillis());
         Objects.requireNonNull(applier).applyEntry(entry);

@@ -40,7 +40,7 @@ public final class HistoryLog {
 
     private PageBuffer buffer;
     private long firstPage;
-    private long writtenEndPage;
+    private volatile long writtenEndPage;
     private long submittedEndPage;
     private long currentPage;
     private int payloadIndex;
@@ -90,7 +90,7 @@ public final class HistoryLog {
         return firstPage;
     }
 
-    /** Returns the page before which all retained pages have been written to the files. */
+    /** Returns the page before which all retained pages have been written to the files. Thread-safe. */
     public long getWrittenEndPage() {
         return writtenEndPage;
     }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /** Replaces damaged history pages with a peer's copy, one range at a time. Belongs to the worker thread. */
@@ -17,6 +18,7 @@ public final class HistoryRepair {
 
     private final ShardContext context;
     private final HistoryLog history;
+    private final LongSupplier historyTerm;
     private final ShardPeers peers;
     private final AtomicLong repairedRangeCount;
     private final Runnable onResolved;
@@ -30,11 +32,13 @@ public final class HistoryRepair {
     public HistoryRepair(
             ShardContext context,
             HistoryLog history,
+            LongSupplier historyTerm,
             ShardPeers peers,
             AtomicLong repairedRangeCount,
             Runnable onResolved) {
         this.context = context;
         this.history = history;
+        this.historyTerm = historyTerm;
         this.peers = peers;
         this.repairedRangeCount = repairedRangeCount;
         this.onResolved = onResolved;
@@ -76,14 +80,21 @@ public final class HistoryRepair {
         long pageCount = LongStream.range(startPage, limitPage)
                 .takeWhile(files::isPageDamaged)
                 .count();
-        peers.copyPages(peers.listPeers(), startPage, startPage + pageCount, files, (succeeded, reachedPosition) -> {
-            files.syncPages();
-            if (succeeded && pageCount > 0) {
-                repairedRangeCount.incrementAndGet();
-                context.reportWarning("repaired pageCount=%d from history page=%d".formatted(pageCount, startPage));
-            }
-            context.postToWorker(() -> finishRepair(succeeded, reachedPosition / Pages.PAGE_BYTES));
-        });
+        peers.copyPages(
+                peers.listPeers(),
+                historyTerm.getAsLong(),
+                startPage,
+                startPage + pageCount,
+                files,
+                (succeeded, reachedPosition) -> {
+                    files.syncPages();
+                    if (succeeded && pageCount > 0) {
+                        repairedRangeCount.incrementAndGet();
+                        context.reportWarning(
+                                "repaired pageCount=%d from history page=%d".formatted(pageCount, startPage));
+                    }
+                    context.postToWorker(() -> finishRepair(succeeded, reachedPosition / Pages.PAGE_BYTES));
+                });
     }
 
     private void finishRepair(boolean succeeded, long reachedPage) {

@@ -85,6 +85,7 @@ public final class ShardPeers {
 
     void copyPages(
             List<Integer> sourceNodes,
+            long historyTerm,
             long startPage,
             long endPage,
             SegmentFiles target,
@@ -94,7 +95,7 @@ public final class ShardPeers {
                 content.getArray(),
                 content.getPosition(),
                 content.getRemaining() / Pages.PAGE_BYTES);
-        Resource resource = new Resource(context.shard(), Resource.Kind.HISTORY, 0);
+        Resource resource = new Resource(context.shard(), Resource.Kind.HISTORY, historyTerm);
         downloader.startDownload(new Download(
                 resource,
                 startPage * Pages.PAGE_BYTES,

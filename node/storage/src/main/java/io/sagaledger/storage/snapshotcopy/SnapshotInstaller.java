@@ -1,6 +1,7 @@
 package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.archive.Archiver;
@@ -49,8 +50,9 @@ public final class SnapshotInstaller {
     private final RunFiles runFiles;
     private final Archiver archiver;
 
-    // The pages that failed installations copied. History is identical on all replicas, so a retry continues after
-    // them.
+    // The pages that failed installations copied. History is identical within a generation, so a retry continues after
+    // them unless it copies another generation than that of copiedTerm.
+    private long copiedTerm;
     private long copiedStartPage;
     private long copiedEndPage;
 
@@ -143,7 +145,11 @@ public final class SnapshotInstaller {
             HistoryState history = checkpoint.metadata().history();
             long firstMissingPage = Math.max(
                     history.firstPage(), Pages.getPage(parameters.localHistory().getStreamEndOffset()));
-            if (firstMissingPage < copiedStartPage || firstMissingPage > copiedEndPage) {
+            long term = checkpoint.metadata().position().term();
+            boolean changesGeneration =
+                    Generations.startsGeneration(Math.min(copiedTerm, term), Math.max(copiedTerm, term));
+            copiedTerm = term;
+            if (changesGeneration || firstMissingPage < copiedStartPage || firstMissingPage > copiedEndPage) {
                 copiedStartPage = firstMissingPage;
                 copiedEndPage = firstMissingPage;
             }
@@ -156,7 +162,8 @@ public final class SnapshotInstaller {
                     abortInstallation(checkpoint);
                 }
             };
-            peers.copyPages(peers.listPeersFrom(sourceNode), copiedEndPage, history.getEndPage(), segments, completion);
+            peers.copyPages(
+                    peers.listPeersFrom(sourceNode), term, copiedEndPage, history.getEndPage(), segments, completion);
         }
 
         private void submitCommit(Checkpoint checkpoint) {
