@@ -24,3 +24,13 @@ A retry that started before the upgrade was finalized has no marks.
 ## Tests
 
 In `AwaitedGroupTest`: `doesNotCommitARetryBecauseOfAnAdoptedLeg` and `doesNotCommitARetryBecauseOfALegThatItsBranchAdopted`. `commitsAFirstAttemptWhoseLostLegKeptItsCredit` guards the exception.
+
+## Second attempt
+
+A model acting as an independent tester showed that the mark ended with its branch. A declined retry had ended, and a second recovery rolled its coordinator back to before that branch's report. The reconciliation then found the adopted leg
+in the history as an ordinary one, and committed the retry. With [F86's second attempt](F86-committed-group-is-aborted.md), which no release has either, that also paid the declined leg: 12 to 140 of 400 in four runs.
+
+A leg that repeats a missing or booked debit has no `commit` step in its record, and every other completed leg has one. From level 4 the reconciliation reports such a leg as adopted, and the coordinator stores it as completed with the mark,
+so that a closed branch does not start it again. No format changes.
+
+Test: `AwaitedGroupTest.doesNotCommitAnEndedRetryBecauseOfALegThatItsBranchAdopted`.

@@ -15,12 +15,15 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +94,40 @@ class AwaitedGroupTest {
         decideGroup(retryId, false);
 
         assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 0L, 10L);
+    }
+
+    /** The retry's branch is closed, so only the history of shard 1 has its leg, which repeated a missing debit or a booked one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotCommitAnEndedRetryBecauseOfALegThatItsBranchAdopted(boolean isBooked) {
+        CreateTransferGroup request = createRequest(PAYERS[1], PAYEES[2]);
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId legId = decideGroup(startGroup(request), true).legIds().get(1);
+        payerRollback.run();
+        forceRecovery(coordinatorRollback);
+        cluster.reconcileShards(1, 2);
+        resumeChannels(1, 2);
+        if (isBooked) {
+            new TestRouteCall(
+                            cluster,
+                            Principal.OPERATOR,
+                            BeginLossBooking.SPEC,
+                            Map.of(Field.ID, legId.toApiString(), Field.ACCOUNT, PAYERS[2]))
+                    .awaitResult();
+        }
+        TransferId retryId = startGroup(request);
+        Runnable rollback = cluster.prepareRollback(0);
+        cluster.deliverAllMessages();
+        decideGroup(retryId, false);
+
+        forceRecovery(rollback);
+        resumeChannels(1, 2);
+        Response.GroupStatus retry = decideGroup(retryId, false);
+
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 0L, 10L);
+        assertThat(cluster.getTransfer(retry.legIds().get(1)).state()).isEqualTo(TransferState.COMPLETED);
+        cluster.assertBalances(PAYERS[1], OPENING_BALANCE - (isBooked ? 0 : 10), 0);
     }
 
     @Test

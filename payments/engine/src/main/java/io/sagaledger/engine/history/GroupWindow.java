@@ -10,7 +10,9 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the history of a shard records, in a window of time, of the groups that it shares with a peer. The window ends early if it would
@@ -39,6 +41,7 @@ public final class GroupWindow {
     private final int peerShard;
     private final long startMillis;
     private final List<CommittedLeg> completedLegs = new ArrayList<>();
+    private final Set<TransferId> adoptedLegIds = new HashSet<>();
     private final List<TransferId> committedGroupIds = new ArrayList<>();
     private long endMillis;
 
@@ -53,6 +56,11 @@ public final class GroupWindow {
     /** Returns this shard's completed legs of the peer's groups. */
     public List<CommittedLeg> getCompletedLegs() {
         return completedLegs;
+    }
+
+    /** Returns the completed legs that never passed a commit, because they took over the credit of a lost leg. */
+    public Set<TransferId> getAdoptedLegIds() {
+        return adoptedLegIds;
     }
 
     /** Returns this shard's committed and ended groups that have a leg on the peer. */
@@ -84,6 +92,9 @@ public final class GroupWindow {
         GroupMembership membership = transfer.getDetails().attributes().group();
         if (membership != null && membership.groupId().shard() == peerShard && admitRecord(settled.timeMillis())) {
             completedLegs.add(new CommittedLeg(membership, transfer.getId(), TransferState.COMPLETED));
+            if (transfer.findStep(Step.Name.COMMIT) == null) {
+                adoptedLegIds.add(transfer.getId());
+            }
         }
         return settled.timeMillis() < endMillis;
     }

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** Tells a coordinator or a branch of the commits that it has lost and that its peer remembers, before their messages are repeated. */
 public record GroupReconciler(MachineState state, IntConsumer messageRepeater, Runnable groupResumer) {
-    /** Reported for a leg that an open retry has adopted. It is paid, but is no proof of a commit, and its branch reports it again. */
+    /** Reported for a leg that has adopted the credit of a lost one. It is completed, but is no proof of a commit. */
     private static final TransferState ADOPTED_LEG_STATE = TransferState.HELD;
 
     /** Returns the start of the oldest open group, any of whose legs can have ended without a report. */
@@ -52,9 +52,11 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
                 .filter(OpenGroup::isCommitted)
                 .map(OpenGroup::id)
                 .toList());
+        boolean marksAdoptedLegs = state.context.getRules().defersAborts();
         return window -> {
             legs.addAll(window.getCompletedLegs());
             legs.replaceAll(leg -> adoptedIds.contains(leg.id())
+                            || (marksAdoptedLegs && window.getAdoptedLegIds().contains(leg.id()))
                     ? new GroupWindow.CommittedLeg(leg.group(), leg.id(), ADOPTED_LEG_STATE)
                     : leg);
             groupIds.addAll(window.getCommittedGroupIds());
@@ -87,11 +89,9 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
             OpenGroup group = state.groups.findGroup(leg.group().groupId());
             if (group == null) {
                 SurvivingLegs.recordLeg(leg, state.losses, state.context.getTimeMillis());
-            } else if (leg.state() != ADOPTED_LEG_STATE
-                    || !state.context.getRules().defersAborts()) {
+            } else {
                 // The group continues when the peer answers the repeated opening of its branch.
-                state.groups.putGroup(group.withStatuses(
-                        List.of(GroupMessage.LegStatus.ofSurvivor(leg.group().legIndex(), leg.id(), leg.state()))));
+                state.groups.putGroup(group.withStatuses(List.of(toStatus(leg))));
             }
         }
         findings.groupIds().stream()
@@ -101,6 +101,13 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater, R
                     state.groups.putBranch(branch.withCommit());
                     new UnconfirmedLegs(state).confirmBranch(branch);
                 });
+    }
+
+    private GroupMessage.LegStatus toStatus(GroupWindow.CommittedLeg leg) {
+        boolean adopted = leg.state() == ADOPTED_LEG_STATE;
+        var status = GroupMessage.LegStatus.ofSurvivor(
+                leg.group().legIndex(), leg.id(), adopted ? TransferState.COMPLETED : leg.state());
+        return adopted && state.context.getRules().defersAborts() ? status.toAdopted() : status;
     }
 
     void applyChannelReset(int peerShard) {
