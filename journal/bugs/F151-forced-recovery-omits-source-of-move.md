@@ -18,8 +18,8 @@ The revert [needs no control shard](K16-reboot-during-a-move.md#a-total-power-lo
 
 ## Cost and limits
 
-Such a move must be started again after the recovery. The source reports its last entry only from level 4. Below that, only an empty destination gives way, so one with a partial copy still hides the source. A source that does not run is omitted like any absent node.
+Such a move must be started again after the recovery. The source reports its last entry only from level 4. Below that, only an empty destination gives way, so one with a partial copy still hides the source; `forcedRecoveryPrefersTheSourceToAPartialCopyBelowLevel4` is expected to fail. A source that does not run is omitted like any absent node.
 
 ## Tests
 
-`UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds`, the two `forcedRecoveryPrefersTheSource` tests beside it, and `NodeRemovalTest.forcesNoRecoveryBeforeABlockedMoveIsReverted`.
+`UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds`, the `forcedRecoveryPrefersTheSource` tests beside it, and `NodeRemovalTest.forcesNoRecoveryBeforeABlockedMoveIsReverted`.

@@ -1,6 +1,6 @@
 # K16: A reboot during a move blocks the shard while one site is away
 
-Admitted in [rereplication.md](../rereplication.md). It is fixed if the source runs. While the source stays down it is open, and has no safe fix.
+Admitted in [rereplication.md](../rereplication.md). From feature level 4 it is fixed if the source runs. While the source stays down it is open, and has no safe fix.
 
 ## The destination restarts or reboots
 
@@ -39,3 +39,4 @@ Start the source, or the absent site's node, with an empty disk if its own is go
 - Fixed: `RereplicationScenarioTest.resumesAfterRebootDuringRereplicationAndARestartOfTheDestination` and `UnfinishedMoveScenarioTest.resumesAfterTotalPowerLossWithOneSiteAway`.
   `RecoveryTest.voidsNoIncarnationThatARolledBackReplacementHasUsed` checks that the fix is safe.
 - Open: `resumesAfterRebootDuringRereplicationWhileTheSourceStaysDown` is the first run, and is expected to fail. `RecoveryTest.waitsAfterARebootThatHidesTheLossOfAnEntryDuringAMove` is the second.
+  `resumesAfterARestartOfTheDestinationBelowLevel4` is expected to fail too.

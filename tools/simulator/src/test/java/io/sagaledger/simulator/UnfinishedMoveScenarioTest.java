@@ -3,8 +3,11 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -15,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Lost disks while shard 1 moves from s1n1 to s1n2, which has replaced the voter and has no copy yet. */
 class UnfinishedMoveScenarioTest {
@@ -39,11 +44,7 @@ class UnfinishedMoveScenarioTest {
     /** The destination has installed a checkpoint, which lacks the newest account. */
     @Test
     void forcedRecoveryPrefersTheSourceToAPartialCopy() {
-        IntStream.range(0, 100).forEach(_ -> account = scenario.createAccount(SHARD));
-        switchVoter();
-        scenario.runFor(50 * MILLISECOND);
-        scenario.runUntil(
-                () -> scenario.getNode("s1n2").findProcess().getAppliedIndex(SHARD) > 0, Scenario.TIMEOUT_NANOS);
+        installOutdatedCheckpoint();
 
         loseOtherSitesAndForceRecovery();
 
@@ -60,6 +61,27 @@ class UnfinishedMoveScenarioTest {
         loseOtherSitesAndForceRecovery();
 
         assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F151", withExceptions = MultipleFailuresError.class)
+    void forcedRecoveryPrefersTheSourceToAPartialCopyBelowLevel4() {
+        scenario = new Scenario(
+                1, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
+        installOutdatedCheckpoint();
+
+        loseOtherSitesAndForceRecovery();
+
+        Response response = scenario.executeRequest("s3n1", new GetAccount(account, true));
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Account.class));
+    }
+
+    private void installOutdatedCheckpoint() {
+        IntStream.range(0, 100).forEach(_ -> account = scenario.createAccount(SHARD));
+        switchVoter();
+        scenario.runFor(50 * MILLISECOND);
+        scenario.runUntil(
+                () -> scenario.getNode("s1n2").findProcess().getAppliedIndex(SHARD) > 0, Scenario.TIMEOUT_NANOS);
     }
 
     private void loseOtherSitesAndForceRecovery() {
