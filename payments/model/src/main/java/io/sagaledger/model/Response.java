@@ -34,6 +34,11 @@ public sealed interface Response extends MachineResponse, View {
         public static Problem ofInvalidField(String field, String detail) {
             return new Problem(ErrorCode.INVALID_REQUEST, detail, field);
         }
+
+        @Override
+        public boolean isKeyReused() {
+            return code == ErrorCode.IDEMPOTENCY_KEY_REUSED;
+        }
     }
 
     /**

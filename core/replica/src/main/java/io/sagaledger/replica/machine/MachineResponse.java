@@ -7,6 +7,11 @@ public interface MachineResponse {
     /** Returns whether the request was refused, so that this attempt had no effect. */
     boolean isProblem();
 
+    /** Returns whether the request's idempotency key belongs to a different request, which also rules out its earlier attempts. */
+    default boolean isKeyReused() {
+        return false;
+    }
+
     /** Writes the type code, the length and the fields. */
     void writeTo(ByteWriter writer);
 

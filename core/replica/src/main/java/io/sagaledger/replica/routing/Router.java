@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.IdMap;
@@ -248,8 +249,10 @@ public final class Router {
             if (reply instanceof Reply.Failed failed) {
                 failOver(failed);
             } else {
-                // The refusal of this attempt says nothing about an earlier, interrupted one.
-                boolean unknown = mayHaveApplied && reply.isProblem();
+                // Only a reused key refuses an earlier, interrupted attempt too.
+                boolean unknown = mayHaveApplied
+                        && reply.isProblem()
+                        && !(reply instanceof Reply.Executed(MachineResponse response) && response.isKeyReused());
                 callback.accept(unknown ? OUTCOME_UNKNOWN : reply);
             }
         }

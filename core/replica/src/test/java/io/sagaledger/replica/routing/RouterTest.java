@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.TestRequest;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +97,42 @@ class RouterTest implements LocalReplicas {
 
         assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
         assertThat(failureCount).isBetween(15, 22);
+    }
+
+    @Test
+    void reportsAReusedKeyAfterAnInterruptedAttempt() {
+        Reply problem = createProblem(true);
+
+        assertThat(replyAfterInterruption(problem)).isSameAs(problem);
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeForAnyOtherProblemAfterAnInterruptedAttempt() {
+        assertThat(replyAfterInterruption(createProblem(false)))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN));
+    }
+
+    private static Reply createProblem(boolean keyReused) {
+        return new Reply.Executed(Stubs.createStub(MachineResponse.class, (method, _) -> switch (method) {
+            case "isProblem" -> true;
+            case "isKeyReused" -> keyReused;
+            default -> "problem";
+        }));
+    }
+
+    private Reply replyAfterInterruption(Reply secondReply) {
+        MachineRequest write = Stubs.createStub(MachineRequest.class, (method, _) -> switch (method) {
+            case "getWorkClass" -> WorkClass.NEW_WRITE;
+            case "getIdempotency" -> Idempotency.KEYED;
+            default -> false;
+        });
+        router.callShard(0, new Call.Execute(new Principal(2, 2), write), replies::add);
+        openCallbacks.removeFirst().accept(Reply.Failed.INTERRUPTED);
+        runTicks(500);
+        openCallbacks.removeFirst().accept(secondReply);
+        return replies.getFirst();
     }
 
     private void runTicks(int durationMillis) {
