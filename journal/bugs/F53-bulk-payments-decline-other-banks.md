@@ -27,3 +27,13 @@ A bank that sends several times as much can still reach its share behind a bulk 
 The original case still failed in eight of eight runs, with 2 to 13 answers of 429 for the other bank. The write window counts writes, so the bulk sender's large ones reached the owner's limit of 8 MiB of unapplied entries,
 at which it refused everybody. Up to 12 MiB, `WriteReserve` now admits 1,280 writes per second of each participant. The case then passed twice.
 `LargeWriteScenarioTest` shows it.
+
+## Fourth attempt
+
+A model acting as an independent tester showed that the second attempt's case still failed on a busy host: 456 to 1,396 of 12,000 were declined in four runs. The bulk sender's sagas in flight took the endpoint
+to four times its limit, which cut the steady bank's share to 0.85 s of its notices. Each bank now counts toward that threshold with at most its share, so it takes eight of them. None was declined in three runs.
+Cost: beside one bulk sender, an offline endpoint collects up to half of the limit from seven further banks, as it already could without that sender.
+
+The same tester read that `WriteReserve` never admitted a group with a weight above 128. It now admits writes until the participant has reached that weight in 100 ms.
+
+`asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit` and `WriteReserveTest` failed without these changes.

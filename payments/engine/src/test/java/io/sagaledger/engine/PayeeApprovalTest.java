@@ -231,14 +231,27 @@ class PayeeApprovalTest {
 
     /** The amounts are percentages of the endpoint's limit. */
     @ParameterizedTest
-    @CsvSource({"100,0,APPROVING", "100,35,APPROVING", "100,55,COMPENSATED", "400,15,COMPENSATED"})
+    @CsvSource({
+        "100,0,0,APPROVING",
+        "100,0,35,APPROVING",
+        "100,0,55,COMPENSATED",
+        "400,0,35,APPROVING",
+        "55,7,15,COMPENSATED"
+    })
     void asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit(
-            int bulkPercent, int otherPercent, TransferState expectedState) {
+            int bulkPercent, int furtherBulkSenderCount, int otherPercent, TransferState expectedState) {
         Principal other = cluster.createParticipant("other", null);
         long otherPayer = TestCluster.findAccountId(0, 500);
         cluster.createAccount(otherPayer, "other", 0);
         cluster.runSaga(createRequest("funding", otherPayer, 10_000, false));
         startApprovals(other, otherPayer, otherPercent);
+        for (int index = 1; index <= furtherBulkSenderCount; index++) {
+            Principal bulkSender = cluster.createParticipant("bulk-" + index, null);
+            long bulkPayer = TestCluster.findAccountId(0, 1_000L * index);
+            cluster.createAccount(bulkPayer, "bulk-" + index, 0);
+            cluster.runSaga(createRequest("funding-" + index, bulkPayer, 2_000, false));
+            startApprovals(bulkSender, bulkPayer, bulkPercent);
+        }
         startApprovals(sender, PAYER, bulkPercent);
         cluster.advanceTime(TIMEOUT_MILLIS);
         cluster.expireSagas();

@@ -16,6 +16,11 @@ final class WriteReserve {
             intervalEndNanos = nowNanos + INTERVAL_NANOS;
             weightsByParticipantId.clear();
         }
-        return weightsByParticipantId.merge(participantId, weight, Integer::sum) <= MAX_WEIGHT_PER_INTERVAL;
+        // The last write may exceed the limit, or a group above it would never be admitted.
+        if (weightsByParticipantId.getOrDefault(participantId, 0) >= MAX_WEIGHT_PER_INTERVAL) {
+            return false;
+        }
+        weightsByParticipantId.merge(participantId, weight, Integer::sum);
+        return true;
     }
 }

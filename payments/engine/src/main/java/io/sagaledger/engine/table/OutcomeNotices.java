@@ -86,6 +86,11 @@ public final class OutcomeNotices {
     private final LongLongHashMap countsByPair = new LongLongHashMap();
     private final LongLongHashMap detailBytesByPair = new LongLongHashMap();
 
+    // The same by toEndpointId, with each payer up to its share. Sagas in flight can take one bulk sender far beyond
+    // it.
+    private final UsageCounter cappedCounts = new UsageCounter();
+    private final UsageCounter cappedDetailBytes = new UsageCounter();
+
     public OutcomeNotices(MachineContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
@@ -142,8 +147,8 @@ public final class OutcomeNotices {
     public boolean exceedsPayerShare(int payerParticipantId, int payeeParticipantId) {
         long pairId = toPairId(payerParticipantId, payeeParticipantId);
         int endpointId = toEndpointId(ApprovalRole.PAYEE, payeeParticipantId);
-        boolean isBacklogLarge = counts.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_COUNT_PER_ENDPOINT
-                || detailBytes.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_DETAIL_BYTES_PER_ENDPOINT;
+        boolean isBacklogLarge = cappedCounts.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_COUNT_PER_ENDPOINT
+                || cappedDetailBytes.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_DETAIL_BYTES_PER_ENDPOINT;
         int divisor = isBacklogLarge ? LARGE_BACKLOG_SHARE_DIVISOR : PAYER_SHARE_DIVISOR;
         return countsByPair.get(pairId) >= MAX_COUNT_PER_ENDPOINT / divisor
                 || detailBytesByPair.get(pairId) >= MAX_DETAIL_BYTES_PER_ENDPOINT / divisor;
@@ -202,12 +207,22 @@ public final class OutcomeNotices {
                         "a notice has payer=%d, which does not exist".formatted(row.get(PAYER)));
             }
             long pairId = toPairId(payer.getParticipantId(), row.getInt(PARTICIPANT));
-            detailBytesByPair.addTo(pairId, sign * storedBytes);
-            if (countsByPair.addTo(pairId, sign) == 0) {
+            cappedDetailBytes.add(
+                    endpointId,
+                    addPairUsage(detailBytesByPair, pairId, sign * storedBytes, MAX_DETAIL_BYTES_PER_ENDPOINT));
+            cappedCounts.add(endpointId, addPairUsage(countsByPair, pairId, sign, MAX_COUNT_PER_ENDPOINT));
+            if (countsByPair.get(pairId) == 0) {
                 countsByPair.remove(pairId);
                 detailBytesByPair.remove(pairId);
             }
         }
+    }
+
+    /** Adds {@code delta}, and returns the part of it that lies within the payer's share of {@code endpointLimit}. */
+    private static long addPairUsage(LongLongHashMap amountsByPair, long pairId, long delta, long endpointLimit) {
+        long share = endpointLimit / PAYER_SHARE_DIVISOR;
+        long amount = amountsByPair.addTo(pairId, delta);
+        return Math.min(share, amount) - Math.min(share, amount - delta);
     }
 
     /** Returns the notices in the order in which their sagas began. */
