@@ -7,6 +7,7 @@ import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.TransferId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +29,7 @@ public final class GroupTable {
 
     private final MachineContext context;
     private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
+    private final Map<Long, TransferId> groupIdsByKeyHash = new HashMap<>();
     private PSortedMap<Long, Branch> branchesByNumber = TreePMap.empty();
     private final AccountGroupIndex undecidedBranches = new AccountGroupIndex();
     private final AccountGroupIndex committedBranches = new AccountGroupIndex();
@@ -82,6 +84,14 @@ public final class GroupTable {
         return group != null && group.id().equals(id) ? group : null;
     }
 
+    /** Returns the id of the open group with {@code keyHash}, or null. It may omit a group that started at or after {@code cutoffMillis}. */
+    public @Nullable TransferId findOldGroupId(long keyHash, long cutoffMillis) {
+        return groupsBySequence.isEmpty()
+                        || groupsBySequence.firstEntry().getValue().startMillis() >= cutoffMillis
+                ? null
+                : groupIdsByKeyHash.get(keyHash);
+    }
+
     /** Returns the open groups, oldest first. */
     public List<OpenGroup> listGroups() {
         return List.copyOf(groupsBySequence.values());
@@ -96,12 +106,14 @@ public final class GroupTable {
             committedSequences.add(group.id().sequence());
         }
         if (groupsBySequence.put(group.id().sequence(), group) == null) {
+            groupIdsByKeyHash.put(group.id().keyHash(), group.id());
             countGroup(group, 1);
         }
     }
 
     public void removeGroup(OpenGroup group) {
         groupsBySequence.remove(group.id().sequence());
+        groupIdsByKeyHash.remove(group.id().keyHash(), group.id());
         committedSequences.remove(group.id().sequence());
         countGroup(group, -1);
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
@@ -7,6 +8,7 @@ import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
@@ -16,6 +18,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
@@ -34,6 +37,7 @@ public final class KeyLookup implements KeyScope {
     /**
      * One stored form of a key. Safe on any thread.
      *
+     * @param openGroupId if not null, an open group with {@code keyHash} whose first leg can have ended before {@code cutoffMillis}
      * @param retainedGroup if not null, the request whose original group is found after {@code cutoffMillis} too; see {@link MissingLegs}
      */
     private record Probe(
@@ -42,6 +46,7 @@ public final class KeyLookup implements KeyScope {
             PackedKey key,
             long keyHash,
             long cutoffMillis,
+            @Nullable TransferId openGroupId,
             @Nullable CreateTransferGroup retainedGroup)
             implements Predicate<TransferRecord> {
         @Override
@@ -51,8 +56,11 @@ public final class KeyLookup implements KeyScope {
 
         @Nullable
         TransferRecord findInHistory(HistoryReader reader) {
-            TransferRecord unexpired =
-                    TransferRecords.findFirstMatch(reader.findByKeyHash(keyHash, cutoffMillis), shard, this);
+            List<HistoryRecord> records = reader.findByKeyHash(keyHash, cutoffMillis);
+            TransferRecord unexpired = TransferRecords.findFirstMatch(records, shard, this);
+            if (unexpired == null) {
+                unexpired = findFirstLeg(reader, records);
+            }
             CreateTransferGroup group = retainedGroup;
             return unexpired != null || group == null
                     ? unexpired
@@ -62,6 +70,24 @@ public final class KeyLookup implements KeyScope {
                             keyHash,
                             Long.MIN_VALUE,
                             transfer -> transfer.hasKey(account, key) && group.isRetryOf(transfer.toResponse()));
+        }
+
+        /** Only the first leg has the key, which expires from the end of its group. */
+        private @Nullable TransferRecord findFirstLeg(HistoryReader reader, List<HistoryRecord> records) {
+            TransferId groupId = openGroupId != null ? openGroupId : GroupRecord.findFirstId(records, cutoffMillis);
+            return groupId == null
+                    ? null
+                    : TransferRecords.findNewest(
+                            reader,
+                            shard,
+                            keyHash,
+                            Long.MIN_VALUE,
+                            transfer -> transfer.hasKey(account, key) && isLegOf(transfer, groupId));
+        }
+
+        private static boolean isLegOf(TransferRecord transfer, TransferId groupId) {
+            GroupMembership group = transfer.getDetails().attributes().group();
+            return group != null && group.groupId().equals(groupId);
         }
     }
 
@@ -131,7 +157,8 @@ public final class KeyLookup implements KeyScope {
             if (findInFlight(probe) != null) {
                 return KeyUsage.Known.USED;
             }
-            mayBeInHistory |= probe.retainedGroup() != null || mightContain.test(probe.keyHash());
+            mayBeInHistory |=
+                    probe.openGroupId() != null || probe.retainedGroup() != null || mightContain.test(probe.keyHash());
         }
         return mayBeInHistory
                 ? new KeyUsage.Unknown(reader -> probes.stream().anyMatch(probe -> probe.findInHistory(reader) != null))
@@ -198,14 +225,27 @@ public final class KeyLookup implements KeyScope {
                 request instanceof CreateTransferGroup group && new MissingLegs(state).retainsKey(keyHash)
                         ? group
                         : null;
+        TransferId openGroupId = state.groups.findOldGroupId(keyHash, cutoffMillis);
         if (!state.level1Keys.mayExist(cutoffMillis)) {
-            return List.of(
-                    new Probe(shard, account, request.packedKey().normalize(), keyHash, cutoffMillis, retainedGroup));
+            return List.of(new Probe(
+                    shard,
+                    account,
+                    request.packedKey().normalize(),
+                    keyHash,
+                    cutoffMillis,
+                    openGroupId,
+                    retainedGroup));
         }
         return Stream.of(request.key(), IdempotencyKeys.getOtherSpelling(request.key()))
                 .map(PackedKey::of)
                 .map(key -> new Probe(
-                        shard, account, key, state.context.hashKey(account, key), cutoffMillis, retainedGroup))
+                        shard,
+                        account,
+                        key,
+                        state.context.hashKey(account, key),
+                        cutoffMillis,
+                        openGroupId,
+                        retainedGroup))
                 .toList();
     }
 }

@@ -6,6 +6,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a transfer group, as a history record under the hash of its key. */
@@ -26,6 +27,17 @@ public record GroupRecord(Response.GroupStatus status, boolean committed, long t
     static @Nullable GroupRecord readIfMatching(HistoryRecord record, TransferId id) {
         GroupRecord group = readIfGroup(record);
         return group != null && group.status.id().equals(id) ? group : null;
+    }
+
+    /** Returns the id of the first group in {@code records} that ended at or after {@code minEndMillis}, or null. */
+    public static @Nullable TransferId findFirstId(List<HistoryRecord> records, long minEndMillis) {
+        for (HistoryRecord record : records) {
+            GroupRecord group = readIfGroup(record);
+            if (group != null && group.timeMillis >= minEndMillis) {
+                return group.status.id();
+            }
+        }
+        return null;
     }
 
     public static @Nullable GroupRecord findById(HistoryReader history, TransferId id) {
