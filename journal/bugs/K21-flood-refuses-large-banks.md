@@ -50,6 +50,9 @@ A model acting as an independent tester found that a slowly rising flood got a s
 
 Cost: beside a large steady bank or a very slow flood, commits are delayed by up to 100 ms instead of 20 ms.
 
+The tester's script was changed to a steady load of a minute at 30% of the measured capacity. One run had no refusal. In another, the capacity fell until the bank was above half of it, and 1% were refused.
+The earlier code had none in one run at a lower rate, so only the model shows this part of the fix.
+
 ## What remains
 
 A bank that uses over half of the capacity is still refused down to about half if a flood rises slowly. Until that flood passes it, the bank is the heaviest, and the flood equals a newcomer that asks for its fair share,

@@ -29,9 +29,15 @@ The window started small, and fell back to that size plus twice the demand. The 
 The minimum window holds 1 s of a link's bandwidth, and a transfer needs three commits, which explains the 3 s. The last variant passes the test narrowly, but only moves the failure: a replica whose commits take over 500 ms,
 as on slow disks, stays at 12 writes instead of 384, and refuses the rest. Three tests of `WriteWindowTest` and two of `BurstScenarioTest` failed with it, so it was not kept.
 
+## On a real cluster
+
+`noisy-neighbor` ran once on six cores, with 10 shards, links of 2 Mbit/s, and a flood of 40,000 plain transfers/s, of which 12,592/s were served. None of the other bank's 2,000 transfers failed, but they took
+1.9 s at the median and up to 9.7 s, and owners changed four times. That run had the [repetition of refused writes](K21-flood-refuses-large-banks.md). A flood with metadata was not repeated.
+
 ## Status
 
 Open. A fix needs a window that knows the bandwidth before the first slow write returns, and that tells a full link from a slow disk.
+A slow start per participant has the same fault as the attempt above, for a large bank on slow disks. One for large writes alone would pass the test, but plain transfers fill a window with about as many bytes. Neither was built.
 
 ## Tests
 

@@ -15,6 +15,8 @@ From level 4, `CapacityGuard` also counts recent growth. That tells a flood from
   on a heap that follows the [sizing rule](../../docs/scaling.md#heap).
 - **Disk.** A participant is also refused while less is free than a 48th of its history of one to two days. A flood thus leaves 2% of what it took for at least a day. An even load is first refused at the same time as before.
 
+On a real cluster with heaps of 320 MiB, nine floods in turn got 366,975, 214,544, and then 16,000 to 24,000 accounts each. A tenth bank then created all of its 2,144. The disk rule ran only in tests.
+
 Cost: two more counters per participant and shard, in the checkpoints too. On an undersized heap, a bank's bulk creation of accounts is refused earlier. On a nearly full disk, the largest bank stays refused instead of getting half of the rest every two hours.
 
 ## What cannot be fixed by a default
