@@ -13,6 +13,8 @@ import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Which archive a node reads, and what it records about each. The first archive has the only copy of the history. */
@@ -20,6 +22,7 @@ class ArchiveSelectionTest {
     private static final int[] MEMBERS = {0, 1, 2};
 
     private final ArchivingShard shard = new ArchivingShard(1);
+    private ArchiveAccess access = ArchiveAccess.NONE;
 
     ArchiveSelectionTest() throws IOException {
         shard.runSeconds(10, 40);
@@ -101,8 +104,64 @@ class ArchiveSelectionTest {
     }
 
     @Test
-    void keepsItsAccessAfterAClientHasReadAnUnreadableObject() {
-        ObjectStore store = new ForwardingObjectStore(shard.store) {
+    void writesNoCopyOfTheCatalogWithoutAccess() throws IOException {
+        shard.cluster.nodes.forEach(node -> node.archiveStores = new ArchivePorts.StoreProvider() {
+            @Override
+            public ObjectStore getStore(String url) {
+                return shard.getStore(url);
+            }
+
+            @Override
+            public ArchiveAccess getAccess(String url, int[] members) {
+                return access;
+            }
+        });
+        shard.setUrl("second");
+        shard.runSeconds(3, 0);
+        String prefix = TestCluster.CLUSTER_ID + "/catalogs/";
+        assertThat(shard.getStore("second").listObjects(prefix)).isEmpty();
+
+        access = ArchiveAccess.HEALTHY;
+        shard.runSeconds(1, 0);
+        assertThat(shard.getStore("second").listObjects(prefix)).hasSize(1);
+    }
+
+    @Test
+    void uploadsAnUnreadableSegmentAgainAndReleasesIt() throws IOException {
+        List<String> releasedKeys = shard.listKeys(".pages");
+        shard.runSeconds(3, 40);
+        String unreadableKey = shard.listKeys(".pages").get(releasedKeys.size());
+        var monitored = new MonitoredStore(
+                denyReads(unreadableKey::equals),
+                TestCluster.CLUSTER_ID,
+                0,
+                Runnable::run,
+                () -> shard.cluster.nowNanos,
+                _ -> {});
+        shard.cluster.nodes.forEach(node -> node.archiveStores = _ -> monitored);
+
+        shard.runSeconds(7, 40);
+        shard.runSeconds(20, 0);
+
+        assertThat(shard.countFileBytes(0, "history-")).isZero();
+        shard.replicas.getFirst().verifyRecords();
+    }
+
+    @Test
+    void reportsNoLossDuringAnOutageOfTheArchiveThatHasTheCopies() throws IOException {
+        shard.setUrl("second");
+        shard.runSeconds(3, 0);
+        for (String key : shard.listKeys("")) {
+            shard.getStore("second").putObject(key, shard.store.readObject(key));
+            shard.store.deleteObject(key);
+        }
+        shard.getStore("second").setOutage(() -> true);
+
+        assertThat(shard.countRecords(1)).asString().contains("cannot be read");
+    }
+
+    private ObjectStore denyReads(Predicate<String> isDenied) {
+        return new ForwardingObjectStore(shard.store) {
             @Override
             public void putObject(String key, long size, Content content) throws IOException {
                 shard.store.putObject(key, size, content);
@@ -110,12 +169,17 @@ class ArchiveSelectionTest {
 
             @Override
             public InputStream openRange(String key, long offset, long length) throws IOException {
-                if (key.contains("/history/")) {
+                if (isDenied.test(key)) {
                     throw new IOException("access to key=%s is denied".formatted(key));
                 }
                 return super.openRange(key, offset, length);
             }
         };
+    }
+
+    @Test
+    void keepsItsAccessAfterAClientHasReadAnUnreadableObject() {
+        ObjectStore store = denyReads(key -> key.contains("/history/"));
         var monitored = new MonitoredStore(
                 store, TestCluster.CLUSTER_ID, 0, Runnable::run, () -> shard.cluster.nowNanos, _ -> {});
         shard.cluster.nodes.getFirst().archiveStores = new ArchivePorts.StoreProvider() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
@@ -121,6 +122,11 @@ final class TestNode implements Witness, StorageListener {
                             @Override
                             public ObjectStore getUnmonitoredStore(String url) throws IOException {
                                 return archiveStores.getUnmonitoredStore(url);
+                            }
+
+                            @Override
+                            public ArchiveAccess getAccess(String url, int[] members) {
+                                return archiveStores.getAccess(url, members);
                             }
                         },
                         archiveExecutor,

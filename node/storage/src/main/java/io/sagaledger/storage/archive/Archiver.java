@@ -221,7 +221,7 @@ public final class Archiver {
             if (update != null && url != null && nowMillis >= nextListingMillis) {
                 runStep(() -> {
                     update.replaceMissingSegments(url);
-                    if (!catalog.computeFormerEndPages(url).isEmpty()) {
+                    if (!catalog.computeFormerEndPages(url).isEmpty() && sharesArchive(url)) {
                         openCatalogCopy(url).replaceIfUnreadable(catalog);
                     }
                     nextListingMillis = nowMillis + LISTING_INTERVAL_MILLIS;
@@ -243,9 +243,17 @@ public final class Archiver {
     private void copyCatalog(String url, ArchiveCatalog catalog) throws IOException {
         Map<String, Long> formerEndPages = catalog.computeFormerEndPages(url);
         if (!formerEndPages.isEmpty() && !formerEndPages.equals(copiedEndPages)) {
+            if (!sharesArchive(url)) {
+                return;
+            }
             openCatalogCopy(url).writeCatalog(catalog);
         }
         copiedEndPages = formerEndPages;
+    }
+
+    /** A node with another key would take an intact copy for a damaged one. */
+    private boolean sharesArchive(String url) {
+        return archive.getPorts().stores().getAccess(url, members.get()) != ArchiveAccess.NONE;
     }
 
     private CatalogCopy openCatalogCopy(String url) throws IOException {

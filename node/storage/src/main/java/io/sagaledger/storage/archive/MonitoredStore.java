@@ -169,13 +169,27 @@ public final class MonitoredStore extends ForwardingObjectStore {
 
     @Override
     public InputStream openRange(String key, long offset, long length) throws IOException {
-        return new ProxyInputStream(monitorRequest(() -> store.openRange(key, offset, length))) {
+        InputStream input;
+        try {
+            input = store.openRange(key, offset, length);
+        } catch (IOException error) {
+            throw classifyReadError(error, key, offset, length);
+        }
+        return new ProxyInputStream(input) {
             @Override
             protected void handleIOException(IOException error) throws IOException {
-                recordUnlessAnswered(error);
-                throw error;
+                throw classifyReadError(error, key, offset, length);
             }
         };
+    }
+
+    /** A fault of one object must not move the uploader's role, because only an uploader that keeps it replaces the object. */
+    private IOException classifyReadError(IOException error, String key, long offset, long length) {
+        if (!isAnswer(error) && new ReadDiagnosis(store, markerPrefix).isObjectUnreadable(key, offset, length)) {
+            return new ObjectDamagedException(formatUrl(key), error);
+        }
+        recordUnlessAnswered(error);
+        return error;
     }
 
     @Override
@@ -192,10 +206,14 @@ public final class MonitoredStore extends ForwardingObjectStore {
         }
     }
 
-    /** A missing or damaged object is the same for all nodes. */
     private void recordUnlessAnswered(IOException error) {
-        if (!(error instanceof ObjectNotFoundException || error instanceof ObjectDamagedException)) {
+        if (!isAnswer(error)) {
             recordFailure(error);
         }
+    }
+
+    /** A missing or damaged object is the same for all nodes. */
+    private static boolean isAnswer(IOException error) {
+        return error instanceof ObjectNotFoundException || error instanceof ObjectDamagedException;
     }
 }

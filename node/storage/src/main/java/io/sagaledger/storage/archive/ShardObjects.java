@@ -290,7 +290,13 @@ record ShardObjects(
                 errorsByUrl.put(url, error);
             }
         }
-        ArchiveException error = Objects.requireNonNull(errorsByUrl.remove(originalUrl));
+        // The current archive can have the copy of an object that a retired one lacks, so its outage proves no loss.
+        ArchiveException currentError = errorsByUrl.get(currentUrl);
+        boolean lossUnproven =
+                Objects.requireNonNull(errorsByUrl.get(originalUrl)).isObjectLost()
+                        && currentError != null
+                        && !currentError.isObjectLost();
+        ArchiveException error = Objects.requireNonNull(errorsByUrl.remove(lossUnproven ? currentUrl : originalUrl));
         errorsByUrl.values().forEach(error::addSuppressed);
         throw error;
     }

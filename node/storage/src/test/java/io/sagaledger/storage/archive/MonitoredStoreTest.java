@@ -7,6 +7,7 @@ import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ForwardingObjectStore;
 import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.MemoryObjectStore;
+import io.sagaledger.archive.ObjectDamagedException;
 import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
@@ -15,7 +16,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +114,72 @@ class MonitoredStoreTest {
         assertThatThrownBy(() -> store.readObject("large")).isInstanceOf(IOException.class);
 
         assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.UNRELIABLE);
+    }
+
+    @Test
+    void keepsItsAccessAndReportsDamageIfOnlyOneObjectIsUnreadable() throws IOException {
+        failReads("logs/1"::equals);
+
+        assertThatThrownBy(() -> store.readObject("logs/1"))
+                .isInstanceOf(ObjectDamagedException.class)
+                .hasMessageContaining("logs/1");
+        assertThat(getAccessAfterSeconds(1)).isEqualTo(ArchiveAccess.HEALTHY);
+    }
+
+    @Test
+    void reportsNoDamageIfAllLargeDownloadsFail() throws IOException {
+        failReads(key -> key.startsWith("logs/"));
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isExactlyInstanceOf(IOException.class);
+        assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.UNRELIABLE);
+    }
+
+    @Test
+    void reportsNoDamageAfterATransientFailure() throws IOException {
+        var readCount = new AtomicInteger();
+        failReads(key -> key.equals("logs/1") && readCount.incrementAndGet() <= 3);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void reportsNoDamageIfOnlyThisNodeLacksTheNewKey() throws IOException {
+        store.putObject("logs/0", new byte[1000]);
+        String oldKey = Files.readString(keyFile);
+        Files.writeString(keyFile, KeyRing.generateKeyLine());
+        for (String key : List.of("logs/1", "test/nodes/1", "test/nodes/2")) {
+            store.putObject(key, new byte[0]);
+        }
+        Files.writeString(keyFile, oldKey);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void reportsDamageOfAKeyIdAndItsSalt() throws IOException {
+        store.putObject("logs/1", new byte[1000]);
+        byte[] stored = objects.readObject("logs/1");
+        Arrays.fill(stored, 8, 24, (byte) 0);
+        objects.putObject("logs/1", stored);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isInstanceOf(ObjectDamagedException.class);
+    }
+
+    /** Monitors a store with two log objects, whose streams fail for the keys that satisfy {@code isFailing}. */
+    private void failReads(Predicate<String> isFailing) throws IOException {
+        monitorStore(new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public void putObject(String key, long size, Content content) throws IOException {
+                store.putObject(key, size, content);
+            }
+
+            @Override
+            public InputStream openRange(String key, long offset, long length) throws IOException {
+                return isFailing.test(key) ? new BrokenInputStream() : store.openRange(key, offset, length);
+            }
+        });
+        store.putObject("logs/0", new byte[1000]);
+        store.putObject("logs/1", new byte[1000]);
     }
 
     @Test
