@@ -57,6 +57,9 @@ final class DirectoryObjectStore implements ObjectStore {
                 throw new IOException("the content of %s has %d bytes instead of size=%d"
                         .formatted(formatUrl(key), writtenBytes, size));
             }
+            // It throws if the request has timed out, because the object may have been replaced or its key removed
+            // since.
+            onProgress.run();
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             syncDirectory(directory);
         } finally {

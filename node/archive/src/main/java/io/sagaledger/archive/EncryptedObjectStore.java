@@ -38,7 +38,16 @@ public final class EncryptedObjectStore extends ForwardingObjectStore {
 
     @Override
     public void putObject(String key, long size, Content content) throws IOException {
-        KeyRing.MasterKey masterKey = KeyRing.readFrom(keyFile).findWriteKey().orElse(null);
+        // An upload can outlast a key rotation, and `archive reencrypt` does not see it before it ends.
+        Optional<KeyRing.MasterKey> masterKey;
+        do {
+            masterKey = KeyRing.readFrom(keyFile).findWriteKey();
+            putWithKey(masterKey.orElse(null), key, size, content);
+        } while (!isWriteKey(masterKey.map(KeyRing.MasterKey::getId)));
+    }
+
+    private void putWithKey(KeyRing.@Nullable MasterKey masterKey, String key, long size, Content content)
+            throws IOException {
         if (masterKey == null) {
             store.putObject(key, size, content);
         } else {

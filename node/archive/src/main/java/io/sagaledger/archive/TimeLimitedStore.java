@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests of a store on its own threads, and fails those that make no progress. A hard NFS mount without its server blocks
- * system calls indefinitely, and the callers' threads also serve other stores. A failed request can still take effect later.
+ * system calls indefinitely, and the callers' threads also serve other stores. A failed request ends at its next progress, so only
+ * the system call that blocked it can still take effect.
  */
 final class TimeLimitedStore implements ObjectStore {
     /** Exceeds the number of a node's threads that use a store, and bounds the threads that a hung mount blocks. */
@@ -34,6 +36,9 @@ final class TimeLimitedStore implements ObjectStore {
     private static final int TIMEOUTS_PER_SUSPENSION = 3;
 
     private static final int BLOCK_BYTES = 512 << 10;
+
+    /** Replaces the time of a request's last progress once it has timed out. */
+    private static final long TIMED_OUT = Long.MIN_VALUE;
 
     private final Function<Runnable, ObjectStore> storeFactory;
     private final ObjectStore store;
@@ -90,7 +95,7 @@ final class TimeLimitedStore implements ObjectStore {
         if (progressNanos.get() - suspendedUntilNanos < 0) {
             throw createTimeoutError(key);
         }
-        ObjectStore target = storeFactory.apply(() -> progressNanos.set(System.nanoTime()));
+        ObjectStore target = storeFactory.apply(() -> recordProgress(progressNanos));
         CompletableFuture<Boolean> end = new CompletableFuture<>();
         try {
             return awaitResult(
@@ -112,13 +117,19 @@ final class TimeLimitedStore implements ObjectStore {
         }
     }
 
+    private static void recordProgress(AtomicLong progressNanos) {
+        if (progressNanos.updateAndGet(nanos -> nanos == TIMED_OUT ? TIMED_OUT : System.nanoTime()) == TIMED_OUT) {
+            throw new CancellationException("the request has timed out");
+        }
+    }
+
     private <T> T awaitResult(Future<T> result, AtomicLong progressNanos) throws IOException, TimeoutException {
         while (true) {
             long startNanos = progressNanos.get();
             try {
                 return result.get(startNanos + timeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
             } catch (TimeoutException error) {
-                if (progressNanos.get() == startNanos) {
+                if (progressNanos.compareAndSet(startNanos, TIMED_OUT)) {
                     throw error;
                 }
             } catch (ExecutionException wrapper) {
@@ -172,6 +183,9 @@ final class TimeLimitedStore implements ObjectStore {
                 byte[] block = source.readNBytes(BLOCK_BYTES);
                 loadedBlock = ByteBuffer.wrap(block);
                 ended = block.length < BLOCK_BYTES;
+            } catch (IOException error) {
+                throw new IOException(
+                        "cannot read archive object %s: %s".formatted(formatUrl(key), error.getMessage()), error);
             } finally {
                 if (ended || loadedBlock == null) {
                     source.close();

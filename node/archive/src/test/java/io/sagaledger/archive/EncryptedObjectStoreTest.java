@@ -3,6 +3,7 @@ package io.sagaledger.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -51,6 +52,22 @@ class EncryptedObjectStoreTest {
                         .isEqualTo(encrypted.readRange("plain", offset, length));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repeatsAnUploadThatOutlastsAKeyRotation(boolean wasEncrypted) throws IOException {
+        String oldLine = wasEncrypted ? OLD_KEY : KeyRing.NO_ENCRYPTION;
+        byte[] content = createContent(BLOCK);
+        Files.writeString(keyFile, oldLine);
+
+        encrypted.putObject("object", content.length, () -> {
+            Files.writeString(keyFile, NEW_KEY + "\n" + oldLine);
+            return new ByteArrayInputStream(content);
+        });
+
+        Files.writeString(keyFile, NEW_KEY);
+        assertThat(encrypted.readObject("object")).isEqualTo(content);
     }
 
     @Test

@@ -35,6 +35,25 @@ class TimeLimitedStoreTest {
     }
 
     @Test
+    void endsATimedOutUploadAtItsNextProgress() throws Exception {
+        objects.putObject("object", new byte[2]);
+        CompletableFuture<Boolean> mounted = new CompletableFuture<>();
+        try (ObjectStore store = createStore(onProgress -> {
+            mounted.join();
+            onProgress.run();
+        })) {
+            assertThatThrownBy(() -> store.putObject("object", new byte[1])).hasMessageContaining("made no progress");
+
+            mounted.complete(true);
+            while (!isReadable(store)) {
+                Thread.sleep(10);
+            }
+
+            assertThat(store.readObject("object")).hasSize(2);
+        }
+    }
+
+    @Test
     void waitsForARequestThatMakesProgress() throws IOException {
         long endNanos = System.nanoTime() + TIMEOUT.plusMillis(500).toNanos();
         try (ObjectStore store = createStore(onProgress -> {

@@ -141,7 +141,8 @@ final class LogReplayer implements StorageListener {
     }
 
     private void applyLog(ShardHost host, BooleanSupplier hasReachedCut) throws IOException {
-        try (LogPrefetcher logs = new LogPrefetcher(objects, chain.logs())) {
+        try (LogPrefetcher logs =
+                new LogPrefetcher(objects, chain.logs(), chain.base().index())) {
             while (logs.hasNext()) {
                 for (LogEntry entry : logs.takeNext().entries()) {
                     if (entry.index() > host.getAppliedIndex(shard)) {

@@ -125,10 +125,16 @@ final class ShardCatalog {
             }
         }
         CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
-        for (LogName log : chain.logs().subList(startIndex, chain.logs().size())) {
-            for (LogEntry entry : objects.readLog(log).entries()) {
-                if (entry.index() > chain.base().index() && scanner.findCutNumber(entry) >= cutNumber) {
-                    return entry.timeMillis();
+        long skippedIndex = startIndex == 0
+                ? chain.base().index()
+                : chain.logs().get(startIndex - 1).lastIndex();
+        try (var logs = new LogPrefetcher(
+                objects, chain.logs().subList(startIndex, chain.logs().size()), skippedIndex)) {
+            while (logs.hasNext()) {
+                for (LogEntry entry : logs.takeNext().entries()) {
+                    if (entry.index() > chain.base().index() && scanner.findCutNumber(entry) >= cutNumber) {
+                        return entry.timeMillis();
+                    }
                 }
             }
         }

@@ -115,6 +115,43 @@ class ShardUploaderTest {
     }
 
     @Test
+    void readsTheLogOfTheSuccessorIfALateUploadIsUnreadable() throws IOException {
+        ShardUploader formerUploader = uploaders.getFirst();
+        appendCut(1);
+        replaceUploaders("source");
+        formerUploader.uploadLog();
+        String lateKey = listKeys("logs").getFirst();
+        store.deleteObject(lateKey);
+        Instant time = uploadCut(2);
+        store.putObject(lateKey, new byte[100]);
+
+        assertThat(ArchivedCut.findCut(store, null, null).readTime()).isEqualTo(time);
+        assertThat(readLogIndexes()).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void skipsNoUnreadableLogObjectThatHasTheOnlyCopyOfAnEntry() throws IOException {
+        uploadCut(1);
+        uploadCut(2);
+        String key = listKeys("logs").getFirst();
+        store.putObject(key, new byte[100]);
+
+        assertThatThrownBy(this::readLogIndexes).hasMessageContaining(key + " is damaged");
+    }
+
+    private List<Long> readLogIndexes() throws IOException {
+        var objects = new BackupObjects(store, "source", 0);
+        LogChain chain = LogChain.listChain(objects, objects.listBases().getLast(), Long.MAX_VALUE);
+        List<Long> indexes = new ArrayList<>();
+        try (var logs = new LogPrefetcher(objects, chain.logs(), chain.base().index())) {
+            while (logs.hasNext()) {
+                logs.takeNext().entries().forEach(entry -> indexes.add(entry.index()));
+            }
+        }
+        return indexes;
+    }
+
+    @Test
     void splitsLongLogAndStoresEveryEntry() throws IOException {
         for (int index = 0; index < 10; index++) {
             first.appendEntry(new byte[300_000 + index]);
