@@ -285,6 +285,16 @@ class RestoredHistoryTest {
         assertThat(warnings).isNotEmpty().allMatch(warning -> warning.contains("is not pinned"));
     }
 
+    @Test
+    void warnsAndWritesNoPinToAnEmptyMountPoint() throws IOException {
+        ArchiveCatalog verified = computeCatalog(NO_CUTOFF);
+        source.stores.remove(ArchivingShard.URL);
+
+        assertThat(createRestoredCatalog().pinObjects(verified, Long.MAX_VALUE)).isEqualTo(verified);
+        assertThat(warnings).singleElement().asString().contains("is not pinned", "unmounted");
+        assertThat(source.getStore(ArchivingShard.URL).listObjects("")).isEmpty();
+    }
+
     private void expireSourceHistory(int historySeconds, int secondCount) {
         source.keySeconds = historySeconds;
         source.historySeconds = historySeconds;

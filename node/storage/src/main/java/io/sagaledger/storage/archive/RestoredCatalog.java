@@ -1,5 +1,6 @@
 package io.sagaledger.storage.archive;
 
+import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.storage.history.ArchiveBounds;
 import io.sagaledger.storage.history.ArchiveCatalog;
@@ -125,11 +126,21 @@ public final class RestoredCatalog {
                 .distinct()
                 .toList()) {
             runInEachStore(catalog, clusterId, deletion -> {
+                checkMounted(deletion.store(), clusterId);
                 deletion.pinObjects(endPage, expiryMillis);
                 return endPage;
             });
         }
         return omitDeletedHistory(catalog, readDeletedPage(catalog));
+    }
+
+    /** The next mount would hide a pin in an empty mount point. */
+    private void checkMounted(ObjectStore store, String clusterId) throws IOException {
+        if (store.listObjects(clusterId + "/", "", 1).isEmpty()
+                && store.listObjects(sourceClusterId + "/", "", 1).isEmpty()) {
+            throw new IOException(
+                    "%s has no objects, so the archive is unmounted or retired".formatted(store.formatUrl(clusterId)));
+        }
     }
 
     /** The source can have run after the backup. Its own pins protect the objects of its ancestors. */
