@@ -82,7 +82,7 @@ public final class BackupSource {
     /** Returns null unless this replica is the uploader, shares the archive with its peers and is reconciled with all other shards. */
     public @Nullable BackupPosition findUploaderPosition(String archiveUrl) {
         ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
-        if (!isUploader() || store.getArchiveAccess() == ArchiveAccess.NONE || suspensions.findSuspendedPeer(0) >= 0) {
+        if (!isUploader() || store.getArchiveAccess() == ArchiveAccess.NONE || isReconciling()) {
             return null;
         }
         long timeline = IntStream.range(0, context.getTopology().sharding().getGroupCount())
@@ -125,6 +125,10 @@ public final class BackupSource {
                     Refusal.Kind.CONFLICT,
                     "another backup of shard=%d is in progress; an abandoned one expires after %d s"
                             .formatted(replica.getShard(), IDLE_TIMEOUT.toSeconds())));
+        } else if (isReconciling()) {
+            onRefused.accept(new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "shard=%d is reconciling after a forced recovery".formatted(replica.getShard())));
         } else if (cutNumber <= getCutNumber()) {
             onRefused.accept(new Refusal(
                     Refusal.Kind.CONFLICT,
@@ -168,8 +172,17 @@ public final class BackupSource {
         if (current == null || current.captured || cutNumber < current.cutNumber) {
             return;
         }
+        if (isReconciling()) {
+            removeRegistration();
+            return;
+        }
         current.captured = true;
         exportState(export -> onExportCreated(current, export), () -> onExportFailed(current));
+    }
+
+    /** Until its channels resume, a shard can have settings that the control shard has lost, and that a restore would not reset. */
+    private boolean isReconciling() {
+        return state.get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
     }
 
     private void onExportCreated(Registration requester, ShardExport export) {
