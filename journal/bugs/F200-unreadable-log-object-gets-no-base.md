@@ -11,9 +11,11 @@ Found by a model acting as an independent tester. One log object failed its read
 After a failed read, `ReadDiagnosis` tests whether only that object fails: most markers must be readable, and six attempts must fail in alternation with successful reads of as many bytes from a large sibling. The error is then an `ObjectDamagedException`, which leaves the node's access unchanged. An outage, a path that fails large downloads, and a key that only this node lacks still move the role.
 A read error of a directory now names its object.
 
-The cost is two listings, a read of each marker and up to 15 reads after a failure, and one listing in an outage. An object that is denied to only one node can cause a needless upload. If the three largest of the first 100 siblings fail too, the failure counts as the node's.
+The cost is two listings, a read of each marker and up to 15 reads after a failure, and one listing in an outage. An object that is denied to only one node can cause a needless upload. If the three largest of the first 100 siblings fail too, or an object above 1,200 bytes has no sibling of half the range's size or 64 KiB, the failure counts as the node's.
 
 Not monitoring the scrub was rejected: a node whose downloads fail would keep the role and upload bases without end, and F202 would remain.
+
+The first version also repeated reads that had timed out, and accepted a sibling of any size. On a real cluster, a site that lost all large responses then kept its role for over 70 s, which the script of F37 showed.
 
 ## Test
 

@@ -7,6 +7,7 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -185,7 +186,10 @@ public final class MonitoredStore extends ForwardingObjectStore {
 
     /** A fault of one object must not move the uploader's role, because only an uploader that keeps it replaces the object. */
     private IOException classifyReadError(IOException error, String key, long offset, long length) {
-        if (!isAnswer(error) && new ReadDiagnosis(store, markerPrefix).isObjectUnreadable(key, offset, length)) {
+        // Repeating a request that has timed out would delay the failover.
+        if (!isAnswer(error)
+                && !(error instanceof InterruptedIOException)
+                && new ReadDiagnosis(store, markerPrefix).isObjectUnreadable(key, offset, length)) {
             return new ObjectDamagedException(formatUrl(key), error);
         }
         recordUnlessAnswered(error);

@@ -15,6 +15,10 @@ record ReadDiagnosis(ObjectStore store, String markerPrefix) {
 
     private static final int MAX_LISTED_SIBLING_COUNT = 100;
     private static final int MAX_CONTROL_OBJECT_COUNT = 3;
+    private static final long MAX_REQUIRED_CONTROL_BYTES = 64 << 10;
+
+    /** An empty marker tests the network path as well as an object of at most this size. */
+    private static final long PACKET_BYTES = 1200;
 
     /** Returns whether the range fails in every attempt, while most markers and as many bytes of a large sibling are readable. */
     boolean isObjectUnreadable(String key, long offset, long length) {
@@ -30,9 +34,11 @@ record ReadDiagnosis(ObjectStore store, String markerPrefix) {
             if (2 * readableMarkers.size() <= markers.size()) {
                 return false;
             }
-            List<ObjectSummary> siblings = listLargestSiblings(key);
             long controlLength = Math.max(1, Math.min(length, matches.getFirst().size()));
-            return (siblings.isEmpty() ? readableMarkers : siblings)
+            boolean fitsPacket = controlLength <= PACKET_BYTES;
+            List<ObjectSummary> siblings =
+                    listLargestSiblings(key, fitsPacket ? 0 : Math.min(controlLength / 2, MAX_REQUIRED_CONTROL_BYTES));
+            return (siblings.isEmpty() && fitsPacket ? readableMarkers : siblings)
                     .stream()
                             .filter(control -> isReadable(control.key(), 0, controlLength))
                             .findFirst()
@@ -53,9 +59,9 @@ record ReadDiagnosis(ObjectStore store, String markerPrefix) {
     }
 
     /** A network path can fail only large downloads. */
-    private List<ObjectSummary> listLargestSiblings(String key) throws IOException {
+    private List<ObjectSummary> listLargestSiblings(String key, long minBytes) throws IOException {
         return store.listObjects(key.substring(0, key.lastIndexOf('/') + 1), "", MAX_LISTED_SIBLING_COUNT).stream()
-                .filter(object -> !object.key().equals(key))
+                .filter(object -> !object.key().equals(key) && object.size() >= minBytes)
                 .sorted(Comparator.comparingLong(ObjectSummary::size).reversed())
                 .limit(MAX_CONTROL_OBJECT_COUNT)
                 .toList();

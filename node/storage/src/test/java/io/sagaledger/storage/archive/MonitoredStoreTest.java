@@ -13,6 +13,7 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class MonitoredStoreTest {
     private MonitoredStore store;
     private long nowNanos;
     private boolean probesHang;
+    private Supplier<Throwable> errorFactory = () -> new IOException("Input/output error");
 
     @BeforeEach
     void writeMarkers(@TempDir Path directory) throws IOException {
@@ -135,6 +138,25 @@ class MonitoredStoreTest {
     }
 
     @Test
+    void reportsNoDamageIfOnlyMuchSmallerObjectsAreReadable() throws IOException {
+        failReads("logs/1"::equals);
+        store.putObject("logs/1", new byte[8000]);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isExactlyInstanceOf(IOException.class);
+        assertThat(getAccessAfterSeconds(2)).isEqualTo(ArchiveAccess.UNRELIABLE);
+    }
+
+    @Test
+    void repeatsNoReadThatHasTimedOut() throws IOException {
+        errorFactory = SocketTimeoutException::new;
+        var readCount = new AtomicInteger();
+        failReads(key -> key.equals("logs/1") && readCount.incrementAndGet() > 0);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isInstanceOf(SocketTimeoutException.class);
+        assertThat(readCount).hasValue(1);
+    }
+
+    @Test
     void reportsNoDamageAfterATransientFailure() throws IOException {
         var readCount = new AtomicInteger();
         failReads(key -> key.equals("logs/1") && readCount.incrementAndGet() <= 3);
@@ -175,7 +197,7 @@ class MonitoredStoreTest {
 
             @Override
             public InputStream openRange(String key, long offset, long length) throws IOException {
-                return isFailing.test(key) ? new BrokenInputStream() : store.openRange(key, offset, length);
+                return isFailing.test(key) ? new BrokenInputStream(errorFactory) : store.openRange(key, offset, length);
             }
         });
         store.putObject("logs/0", new byte[1000]);
