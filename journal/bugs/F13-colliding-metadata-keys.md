@@ -48,3 +48,8 @@ A model acting as an independent tester refused five lines after 1.5 s each, and
 It is now split into 16 parts, because each step takes seconds. The parts count towards the 32 splits without a success. A post of more than 16 lines needs several steps, so refusals that take 5 s can still outlast a timeout of 10 s there.
 
 `EndpointQueueTest.deliversValidCallsInTimeBesideCallsThatAreRefusedSlowly` shows it.
+
+## A limited rate of posts
+
+A model acting as an independent tester refused one line every 2 s at an endpoint that also answers 429 above 10 to 50 posts per second, and 11 to 64% of the valid payments expired. A part that got 429 returned to the queue, where it rejoined the refused line.
+It now stays a part, and the parts are then posted one at a time, with the backoff and before other calls. `EndpointQueueTest.deliversValidCallsInTimeBesideRefusedOnesToAnEndpointThatLimitsItsRate` shows it at 10 posts per second.

@@ -47,8 +47,10 @@ final class EndpointQueue {
     private static final class Post {
         final List<ScheduledCall> calls;
         final long overdueNanos;
+        final boolean isPart;
 
-        Post(List<ScheduledCall> calls, long overdueNanos) {
+        Post(List<ScheduledCall> calls, long overdueNanos, boolean isPart) {
+            this.isPart = isPart;
             this.calls = calls;
             this.overdueNanos = overdueNanos;
         }
@@ -58,10 +60,12 @@ final class EndpointQueue {
     private final int participantId;
     private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
     private final ResumedCalls resumedCalls = new ResumedCalls();
-    /** The parts of failed posts, which are posted without a delay. */
+    /** The parts of failed posts, which are posted without a delay unless {@code pacesSplitPosts} is set. */
     private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>();
 
     private int splitsSinceSuccess;
+    /** Whether the endpoint has had no capacity for one of {@code splitPosts}. They are then paced like other posts, and precede them. */
+    private boolean pacesSplitPosts;
 
     /** The open posts that are not overdue, oldest first. */
     private final ArrayDeque<Post> recentPosts = new ArrayDeque<>();
@@ -107,6 +111,9 @@ final class EndpointQueue {
     long flushCalls(int maxResumedCalls) {
         repeatOverdueCalls();
         postSplitCalls();
+        if (pacesSplitPosts) {
+            return isWindowFull() ? Long.MAX_VALUE : getPostDueNanos();
+        }
         // Behind a dead endpoint the queues stay within twice the number of pending calls.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ScheduledCall::isObsolete);
@@ -126,7 +133,7 @@ final class EndpointQueue {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             }
             if (!calls.isEmpty()) {
-                postCalls(calls);
+                postCalls(calls, false);
             }
         }
         return getPostDueNanos();
@@ -137,15 +144,19 @@ final class EndpointQueue {
     }
 
     private void postSplitCalls() {
-        while (!splitPosts.isEmpty() && !isWindowFull()) {
+        while (!splitPosts.isEmpty()
+                && !isWindowFull()
+                && (!pacesSplitPosts || context.getNowNanos() >= getPostDueNanos())) {
             ArrayDeque<ScheduledCall> half = new ArrayDeque<>(splitPosts.remove());
             List<ScheduledCall> calls = new ArrayList<>();
             takeCalls(half, half.size(), MAX_POST_BYTES, calls);
             half.forEach(resumedCalls::add);
             if (!calls.isEmpty()) {
-                postCalls(calls);
+                nextPostNanos = pacesSplitPosts ? context.getNowNanos() + POST_INTERVAL_NANOS : nextPostNanos;
+                postCalls(calls, true);
             }
         }
+        pacesSplitPosts &= !splitPosts.isEmpty();
     }
 
     /** Repeats the calls of a failed post in smaller posts, unless the endpoint itself seems to fail. */
@@ -247,7 +258,7 @@ final class EndpointQueue {
         return byteCount;
     }
 
-    private void postCalls(List<ScheduledCall> calls) {
+    private void postCalls(List<ScheduledCall> calls, boolean isPart) {
         Set<CallOwner> owners = Collections.newSetFromMap(new IdentityHashMap<>());
         List<EndpointBatch.Line> lines = new ArrayList<>(calls.size());
         for (ScheduledCall call : calls) {
@@ -259,7 +270,7 @@ final class EndpointQueue {
         openPostCount++;
         MachineSettings settings = calls.getFirst().owner().getSettings();
         var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
-        var post = new Post(calls, context.getNowNanos() + EndpointBatch.REPEAT_DELAY_NANOS);
+        var post = new Post(calls, context.getNowNanos() + EndpointBatch.REPEAT_DELAY_NANOS, isPart);
         recentPosts.add(post);
         context.getEnvironment()
                 .postCalls(batch, outcomes -> onResponse(post, outcomes), failure -> onFailure(post, failure));
@@ -289,7 +300,13 @@ final class EndpointQueue {
     private void onFailure(Post post, EndpointBatch.Failure failure) {
         lastFailure = failure;
         if (failure == EndpointBatch.Failure.UNAVAILABLE) {
-            endPost(post, _ -> false);
+            // Among the other resumed calls, a part would rejoin the refused call from which it was separated.
+            boolean keepsPart = post.isPart && recentPosts.contains(post);
+            endPost(post, _ -> keepsPart);
+            if (keepsPart) {
+                splitPosts.addFirst(post.calls);
+                pacesSplitPosts = true;
+            }
             increaseBackoff(post);
             return;
         }

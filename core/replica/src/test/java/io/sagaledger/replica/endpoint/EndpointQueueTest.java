@@ -237,6 +237,42 @@ class EndpointQueueTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"20,1", "50,1", "10,10", "20,5"})
+    void deliversValidCallsInTimeBesideRefusedOnesToAnEndpointThatLimitsItsRate(int postsPerSecond, int burstCount) {
+        var undeliveredMillis = new TreeSet<Integer>();
+        double tokenCount = burstCount;
+        for (int millis = 0; millis < 45_000; millis++) {
+            if (millis % 40 == 0) {
+                scheduler.addNewCall(owner, new Call(1, millis));
+                undeliveredMillis.add(millis);
+            }
+            if (millis % 2_000 == 0) {
+                scheduler.addNewCall(owner, new Call(1, -1 - millis));
+            }
+            advanceTime(1);
+            tokenCount = Math.min(burstCount, tokenCount + postsPerSecond / 1_000.0);
+            for (Post post : posts) {
+                if (tokenCount < 1) {
+                    post.onFailure().accept(EndpointBatch.Failure.UNAVAILABLE);
+                    continue;
+                }
+                tokenCount--;
+                if (listNumbers(post).stream().anyMatch(number -> number < 0)) {
+                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                } else {
+                    listNumbers(post).forEach(undeliveredMillis::remove);
+                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                }
+            }
+            posts.clear();
+
+            assertThat(undeliveredMillis.headSet(millis - 9_000))
+                    .as("arrival times of the calls that are undelivered at millis=%d", millis)
+                    .isEmpty();
+        }
+    }
+
     private static List<Integer> listNumbers(Post post) {
         return post.batch().lines().stream()
                 .map(line -> ((Call) line.call()).number())
