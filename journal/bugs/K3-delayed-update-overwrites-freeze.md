@@ -31,13 +31,19 @@ Models acting as independent testers found two more ways around it:
   an interruption now stays stale for 5 s after it, at the cost of 503 for its updates in that time. `StaleUpdateTest.refusesAnUpdateThatFollowsALargeBacklogOfAPause` shows it.
 - A shard forgot a freeze at the freeze's deadline, but an unfreeze that had waited has a later one. It now remembers an update 4 s longer. `OvertakenUpdateTest.refusesAnUpdateThatWaitedAfterTheDeadlineOfTheOneThatOvertookIt` shows it.
 
+Another such tester found two faults in the rule for pipelines:
+
+- All requests of a steady pipeline were dated at its start, so 6 to 14% of its freezes got a needless 503. Each buffer now has its own time. `StaleUpdateTest.datesEachUpdateOfASteadyPipelineFromItsOwnArrival` shows it.
+- A long pipeline fills the window without a pause, and its unfreeze again counted as new. After a burst of 16 KiB, a pipelined connection now keeps its time until it has been idle for 1 s, so its updates get 503 from 4 s on.
+  `StaleUpdateTest.datesAnUpdateFromTheStartOfALargePipeline` shows it.
+
 ## What remains
 
 No fix is possible for a delay outside the node. Take two runs: in one a proxy holds an unfreeze until after the freeze, and in the other the
 client sends the same bytes after the freeze. The cluster receives the same input at the same times, and must apply the second. Only the client can
 tell them apart, with `If-Match`, or by repeating the unfreeze with its key until it has a response. Requiring either would break existing programs.
 
-Updates within 250 ms of each other, or 400 ms without a detected stall, count as concurrent. A line of a slowed batch counts from when it is read, because lines run in no defined order.
+Updates within 250 ms of each other, or 400 ms without a detected stall, count as concurrent. Input that waits in the sender's kernel during a pause of less than 1 s counts as delayed outside the node. A line of a slowed batch counts from when it is read, because lines run in no defined order.
 
 ## Tests
 

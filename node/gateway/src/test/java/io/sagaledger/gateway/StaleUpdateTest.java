@@ -220,6 +220,51 @@ class StaleUpdateTest extends GatewayTestBase {
         assertThat(backend.fencedWrites).isEmpty();
     }
 
+    @Test
+    void datesEachUpdateOfASteadyPipelineFromItsOwnArrival() throws Exception {
+        String read = "GET /v1/accounts/1" + HEADERS + "\r\n";
+        backend.deferredRequests = GetAccount.class::isInstance;
+        Socket socket = sendRaw(read.repeat(3));
+        // Two requests always wait behind the one that is being served.
+        for (int count = 0; count < 12; count++) {
+            Runnable response = backend.deferredResponses.take();
+            socket.getOutputStream().write(read.getBytes(StandardCharsets.UTF_8));
+            Thread.sleep(100);
+            response.run();
+        }
+        long sentNanos = System.nanoTime();
+        writeUpdate(socket);
+        for (int count = 0; count < 3; count++) {
+            backend.deferredResponses.take().run();
+        }
+        readResponses(socket);
+
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+        assertThat(backend.fencedWrites).singleElement().matches(write -> write.waitMillis() < elapsedMillis + 1_000);
+    }
+
+    /** The node itself has stopped reading, so the update may have waited in the sender's kernel. */
+    @Test
+    void datesAnUpdateFromTheStartOfALargePipeline() throws Exception {
+        String paddedRead = "GET /v1/accounts/1" + HEADERS + "X-Padding: " + "x".repeat(1_000) + "\r\n\r\n";
+        int readCount = 40;
+        backend.deferredRequests = GetAccount.class::isInstance;
+        Socket socket = sendRaw(paddedRead.repeat(readCount));
+        Runnable firstResponse = backend.deferredResponses.take();
+        Thread.sleep(1_000);
+        firstResponse.run();
+        for (int count = 1; count < readCount; count++) {
+            backend.deferredResponses.take().run();
+        }
+        Thread.sleep(100);
+        writeUpdate(socket);
+
+        String responses = readResponses(socket);
+
+        assertThat(backend.fencedWrites).allMatch(write -> write.waitMillis() >= 1_000);
+        assertThat(backend.fencedWrites.isEmpty()).isEqualTo(responses.contains("HTTP/1.1 503"));
+    }
+
     private String exchangePipelinedUpdate(long delayMillis) throws Exception {
         backend.deferredRequests = GetAccount.class::isInstance;
         Socket socket = sendRaw("GET /v1/accounts/1" + HEADERS + "\r\n" + UPDATE);

@@ -9,7 +9,6 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the time at which a channel's input reached the kernel, by the last time at which the kernel's queue was empty. It is the
@@ -34,8 +33,10 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     private static final AttributeKey<Long> EARLIEST_CONNECT_NANOS =
             AttributeKey.valueOf(ArrivalTracker.class, "earliestConnectNanos");
 
+    /** A sender that has input in its kernel is not silent for this long, 1 s, while the node reads. */
+    private static final int MIN_IDLE_TICK_COUNT = 20;
+
     private final InterruptionMonitor monitor;
-    private final BooleanSupplier hasUnprocessedInput;
     private long queueEmptyNanos;
     private long earliestArrivalNanos;
     private long lastActiveTick;
@@ -43,11 +44,13 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     private int acceptedCount;
     /** The bytes that may have waited through the last interruption. */
     private long staleByteCount;
+    /** The bytes that were read since {@code queueEmptyNanos}. */
+    private long burstByteCount;
 
-    /** {@code hasUnprocessedInput} tells whether a later handler still holds input that was read earlier. */
-    ArrivalTracker(InterruptionMonitor monitor, BooleanSupplier hasUnprocessedInput) {
+    private boolean pipelined;
+
+    ArrivalTracker(InterruptionMonitor monitor) {
         this.monitor = monitor;
-        this.hasUnprocessedInput = hasUnprocessedInput;
     }
 
     /** Returns the allocator that a listening socket needs. With the default one, epoll accepts one connection per poll, however many wait. */
@@ -57,9 +60,18 @@ final class ArrivalTracker extends ChannelDuplexHandler {
                 .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
     }
 
-    /** Returns a time that is not after the arrival of the input that is being processed. */
+    /** Returns a time that is not after the arrival of the input that was read last. */
     long getEarliestArrivalNanos() {
         return earliestArrivalNanos;
+    }
+
+    /** Records that a request has waited for the response to an earlier one. The node then stops reading, which can fill the window too. */
+    void recordPipelining() {
+        pipelined = true;
+    }
+
+    boolean isPipelined() {
+        return pipelined;
     }
 
     InterruptionMonitor getMonitor() {
@@ -83,13 +95,15 @@ final class ArrivalTracker extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (monitor.getCompletePollTick() >= lastActiveTick + MIN_IDLE_TICK_COUNT) {
+            burstByteCount = 0;
+        }
         if (monitor.getCompletePollTick() > lastActiveTick && !mayHaveRemoteBacklog()) {
             queueEmptyNanos = monitor.getCompletePollNanos();
+            burstByteCount = 0;
         }
         lastActiveTick = monitor.getTickCount();
-        if (!hasUnprocessedInput.getAsBoolean()) {
-            earliestArrivalNanos = queueEmptyNanos;
-        }
+        earliestArrivalNanos = queueEmptyNanos;
         if (message instanceof Channel connection) {
             // The connection's own event loop may not have been interrupted.
             connection
@@ -107,6 +121,7 @@ final class ArrivalTracker extends ChannelDuplexHandler {
 
     private void recordRead(ByteBuf input) {
         staleByteCount = monitor.wasInterruptedAfter(queueEmptyNanos) ? staleByteCount + input.readableBytes() : 0;
+        burstByteCount += input.readableBytes();
         // A writable buffer is one that the read did not fill.
         if (input.isWritable() && !mayHaveRemoteBacklog()) {
             recordEmptyQueue();
@@ -114,8 +129,9 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     }
 
     private boolean mayHaveRemoteBacklog() {
-        return staleByteCount >= MIN_BACKLOG_BYTES
-                && monitor.wasInterruptedAfter(System.nanoTime() - BACKLOG_DRAIN_NANOS);
+        return (pipelined && burstByteCount >= MIN_BACKLOG_BYTES)
+                || (staleByteCount >= MIN_BACKLOG_BYTES
+                        && monitor.wasInterruptedAfter(System.nanoTime() - BACKLOG_DRAIN_NANOS));
     }
 
     @Override
@@ -141,5 +157,6 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     /** Not the present time, because a pause can have followed the read. */
     private void recordEmptyQueue() {
         queueEmptyNanos = monitor.getPreviousTickNanos();
+        burstByteCount = 0;
     }
 }

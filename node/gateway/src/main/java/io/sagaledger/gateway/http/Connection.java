@@ -47,8 +47,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 budget,
                 services.anonymousMemory().createHolder(channel.remoteAddress(), this::closeAbruptly),
                 shareId -> shares.assignShare(this, shareId));
-        this.throttle = new InputThrottle(channel, memory);
-        this.arrivals = new ArrivalTracker(services.interruptions(), throttle::hasUnprocessedInput);
+        this.arrivals = new ArrivalTracker(services.interruptions());
+        this.throttle = new InputThrottle(channel, memory, arrivals);
     }
 
     void startIdleTimer(long idleTimeoutMillis) {

@@ -69,7 +69,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             protected void initChannel(Channel listener) {
                 LoopServices own = Objects.requireNonNull(services.get(listener.eventLoop()));
                 listener.config().setRecvByteBufAllocator(ArrivalTracker.createAcceptAllocator());
-                listener.pipeline().addLast(new ArrivalTracker(own.interruptions(), () -> false));
+                listener.pipeline().addLast(new ArrivalTracker(own.interruptions()));
                 var _ = listener.closeFuture()
                         .addListener(_ -> services.values()
                                 .forEach(loop -> loop.interruptions().close()));

@@ -50,7 +50,7 @@ public abstract class Exchange {
     Exchange(Connection connection, RequestHead head) {
         this.connection = connection;
         this.head = head;
-        this.earliestArrivalNanos = connection.getArrivals().getEarliestArrivalNanos();
+        this.earliestArrivalNanos = connection.getThrottle().getEarliestArrivalNanos();
         this.memory = new RequestMemory(connection.getMemory(), head);
         this.awaitingContinue = head.expectsContinue();
     }
@@ -91,8 +91,8 @@ public abstract class Exchange {
     }
 
     /** Returns whether requests of this connection wait for the responses to earlier ones. */
-    public boolean isPipelined() {
-        return false;
+    public final boolean isPipelined() {
+        return connection.getArrivals().isPipelined();
     }
 
     /** Returns how long the input that is being processed may have waited, if that was in a pipeline or through a recent stall of the event loop, and otherwise 0. */
@@ -308,7 +308,7 @@ public abstract class Exchange {
         }
         // A listener that streams its response has processed all earlier content, unless it has paused reading.
         if (responseStarted && acceptsContent()) {
-            earliestArrivalNanos = connection.getArrivals().getEarliestArrivalNanos();
+            earliestArrivalNanos = connection.getThrottle().getEarliestArrivalNanos();
         }
         if (last && !requestEnded && !closed && !head.method().equals("GET")) {
             responseDue = true;

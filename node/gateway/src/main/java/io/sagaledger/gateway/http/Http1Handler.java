@@ -40,8 +40,6 @@ final class Http1Handler extends ChannelDuplexHandler {
     private @Nullable Http1Exchange current;
     private boolean contentQueued;
     private boolean resetsOnClose;
-    /** Stays set, because further pipelined requests can wait undecoded. */
-    private boolean pipelined;
 
     Http1Handler(Connection connection) {
         this.connection = connection;
@@ -89,7 +87,7 @@ final class Http1Handler extends ChannelDuplexHandler {
             }
         }
         if (!queuedMessages.isEmpty()) {
-            pipelined = true;
+            connection.getArrivals().recordPipelining();
             connection.getMemory().recordBufferUsage(PIPELINED_REQUESTS_BYTES);
         }
         updateThrottle();
@@ -148,11 +146,6 @@ final class Http1Handler extends ChannelDuplexHandler {
             boolean isHttp10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
             supportsChunks = !isHttp10 || needsChunksDespiteHttp10(request);
             keepAlive = !isHttp10 && request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
-        }
-
-        @Override
-        public boolean isPipelined() {
-            return pipelined;
         }
 
         @Override

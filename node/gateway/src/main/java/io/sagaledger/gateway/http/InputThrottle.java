@@ -21,17 +21,22 @@ final class InputThrottle extends ChannelDuplexHandler {
     /** Objects and spare capacity add about as much to a codec's buffers as the bytes that they hold. */
     private static final int CODEC_OVERHEAD_FACTOR = 2;
 
+    private record Input(ByteBuf buffer, long earliestArrivalNanos) {}
+
     private final Channel channel;
+    private final ArrivalTracker arrivals;
     private final ConnectionMemory memory;
-    private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(1);
+    private final ArrayDeque<Input> buffers = new ArrayDeque<>(1);
     private @Nullable ChannelHandlerContext context;
     private long bufferCapacityBytes;
+    private long earliestArrivalNanos;
     private int undecodedBytes;
     private boolean limitsOutput;
     private boolean paused;
     private boolean decoding;
 
-    InputThrottle(Channel channel, ConnectionMemory memory) {
+    InputThrottle(Channel channel, ConnectionMemory memory, ArrivalTracker arrivals) {
+        this.arrivals = arrivals;
         this.channel = channel;
         this.memory = memory;
     }
@@ -49,8 +54,9 @@ final class InputThrottle extends ChannelDuplexHandler {
         }
     }
 
-    boolean hasUnprocessedInput() {
-        return paused || !buffers.isEmpty();
+    /** Returns a time that is not after the arrival of the slice that was decoded last. No further one is decoded while its messages wait. */
+    long getEarliestArrivalNanos() {
+        return earliestArrivalNanos;
     }
 
     /** Reports that the decoder has delivered a message, and so holds less than a slice. */
@@ -71,7 +77,7 @@ final class InputThrottle extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf buffer = (ByteBuf) message;
-        buffers.add(buffer);
+        buffers.add(new Input(buffer, arrivals.getEarliestArrivalNanos()));
         bufferCapacityBytes += buffer.capacity();
         decodeBuffers(context);
     }
@@ -131,7 +137,8 @@ final class InputThrottle extends ChannelDuplexHandler {
     }
 
     private ByteBuf removeSlice() {
-        ByteBuf buffer = buffers.element();
+        ByteBuf buffer = buffers.element().buffer();
+        earliestArrivalNanos = buffers.element().earliestArrivalNanos();
         // Frames such as WINDOW_UPDATE deliver no message, but no decoder holds more than a request line and its
         // headers.
         undecodedBytes = Math.min(
@@ -141,7 +148,7 @@ final class InputThrottle extends ChannelDuplexHandler {
             return buffer.readRetainedSlice(SLICE_BYTES);
         }
         bufferCapacityBytes -= buffer.capacity();
-        return buffers.remove();
+        return buffers.remove().buffer();
     }
 
     private long getPendingOutputBytes() {
@@ -153,7 +160,7 @@ final class InputThrottle extends ChannelDuplexHandler {
     }
 
     private void releaseBuffers() {
-        buffers.forEach(ByteBuf::release);
+        buffers.forEach(input -> input.buffer().release());
         buffers.clear();
     }
 }

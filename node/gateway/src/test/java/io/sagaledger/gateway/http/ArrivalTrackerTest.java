@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArrivalTrackerTest {
     private final EmbeddedChannel timerChannel = new EmbeddedChannel();
     private final InterruptionMonitor monitor = createMonitor();
-    private final ArrivalTracker tracker = new ArrivalTracker(monitor, () -> false);
+    private final ArrivalTracker tracker = new ArrivalTracker(monitor);
     private final EmbeddedChannel channel = new EmbeddedChannel(tracker);
 
     @AfterEach
@@ -31,7 +31,7 @@ class ArrivalTrackerTest {
         long inputNanos = System.nanoTime();
         for (int pollCount = 0; pollCount < 3; pollCount++) {
             for (int count = 0; count < readySocketCount; count++) {
-                readInput(new EmbeddedChannel(new ArrivalTracker(monitor, () -> false)));
+                readInput(new EmbeddedChannel(new ArrivalTracker(monitor)));
             }
             runTick();
         }
