@@ -2,9 +2,13 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.consensus.AbandonedTail;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.storage.file.SpaceAwaitingFileSystem;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class FullVolumeTest {
@@ -50,6 +54,20 @@ class FullVolumeTest {
         assertThat(commitRecord()).isFalse();
         assertThat(node.fatalError).hasMessage("No space left on device");
         assertThat(retryCount).isZero();
+    }
+
+    @Test
+    void waitsForSpaceToSaveAnAbandonedTail() throws IOException {
+        node.restartProcess();
+        var tail = new AbandonedTail(0, 1, 0, List.of(new LogEntry(1, 1, 0, 0, new byte[100])));
+        // The creation, the write and the rename each fail once.
+        var attemptCount = new AtomicInteger();
+        node.disk.setFull(() -> attemptCount.getAndIncrement() % 2 == 0);
+
+        String name = node.storage.saveAbandonedTail(tail);
+
+        assertThat(retryCount).isEqualTo(3);
+        assertThat(node.storage.listAbandonedTails()).containsExactly(name);
     }
 
     private boolean commitRecord() {
