@@ -14,11 +14,11 @@ Peers ask only a site's voter. A blocked move was reverted only if the source's 
 ## Fix
 
 The source gossips its last entry to the destination. A blocked destination also gives way if that entry is beyond its own and two peers have replied, so the site's voter is the node with the greater log.
-The revert [needs no control shard](K16-reboot-during-a-move.md#a-total-power-loss-during-a-move). `force-recovery` first waits up to 15 s for it.
+The revert [needs no control shard](K16-reboot-during-a-move.md#a-total-power-loss-during-a-move). `force-recovery` first waits for it, and [refuses without it](F210-forced-recovery-overtakes-revert.md).
 
 ## Cost and limits
 
-Such a move must be started again after the recovery. The source reports its last entry only from level 4. Below that, only an empty destination gives way, so one with a partial copy still hides the source; `forcedRecoveryPrefersTheSourceToAPartialCopyBelowLevel4` is expected to fail. A source that does not run is omitted like any absent node.
+Such a move must be started again after the recovery. The source reports its last entry only from level 4. Below that, only an empty destination gives way, so one with a partial copy still hides the source. The command then refuses, but a direct request to a node's `force-recovery` route does not; `forcedRecoveryPrefersTheSourceToAPartialCopyBelowLevel4` is expected to fail. A source that does not run is omitted like any absent node.
 
 ## Tests
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves the shards off s1n2, against a mock of site 1 that uses the real planner and finishes each new move at once. */
@@ -55,6 +56,13 @@ class NodeRemovalTest {
     private final List<Integer> copyCountsAtRemoval = new CopyOnWriteArrayList<>();
     private volatile Set<String> deadNodes = Set.of();
     private volatile int copiedShard = COPIED_SHARD;
+    private volatile boolean shardBlocked;
+    private final AtomicInteger forceRequestCount = new AtomicInteger();
+
+    /** The index of the only response that lists no copy, as from a node whose revert is later overridden. */
+    private volatile int revertedResponseIndex = -1;
+
+    private final AtomicInteger placementResponseCount = new AtomicInteger();
     private HttpServer server;
 
     @BeforeEach
@@ -108,7 +116,7 @@ class NodeRemovalTest {
         // The copy ends eventually, so that a command without a timeout fails this test instead of blocking it.
         remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 4);
 
-        assertThat(runCommand("remove-node s1n2")).isEqualTo(1);
+        assertThat(runCommand("remove-node s1n2")).isEqualTo(4);
 
         assertThat(copyCountsAtRemoval).isEmpty();
         assertThat(destinationsByShard).containsExactly(Map.entry(COPIED_SHARD, "s1n1"));
@@ -122,7 +130,7 @@ class NodeRemovalTest {
         remainingCopyCount.set(REMOVED_NODE_SHARDS.size() * 8);
 
         assertThat(runCommand(command.replace("%d", Integer.toString(copiedShard))))
-                .isEqualTo(1);
+                .isEqualTo(4);
         assertThat(destinationsByShard).containsEntry(copiedShard, "s1n1");
         assertThat(remainingCopyCount).hasPositiveValue();
     }
@@ -149,11 +157,47 @@ class NodeRemovalTest {
 
     @Test
     void forcesNoRecoveryBeforeABlockedMoveIsReverted() {
-        remainingCopyCount.set(4);
+        remainingCopyCount.set(12);
 
-        assertThat(runCommand("force-recovery --accept-data-loss")).isZero();
+        assertThat(runCommand("force-recovery --accept-data-loss", 30)).isZero();
 
         assertThat(remainingCopyCount).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s1n1, -1", "s1n3, -1", "s1n3, 0", "s1n3, 1"})
+    void forcesNoRecoveryThatOmitsTheRunningSourceOfAMove(String deadNode, int responseIndex) {
+        deadNodes = Set.of(deadNode);
+        revertedResponseIndex = responseIndex;
+        shardBlocked = true;
+        remainingCopyCount.set(Integer.MAX_VALUE);
+
+        int exitCode = runCommand("force-recovery --accept-data-loss");
+
+        assertThat(forceRequestCount).hasValue(0);
+        assertThat(exitCode).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s1n2, ''", "s1n1, --omit-move-sources"})
+    void forcesARecoveryIfTheSourceOfAMoveIsStoppedOrOmitted(String deadNode, String option) {
+        deadNodes = Set.of(deadNode);
+        shardBlocked = true;
+        remainingCopyCount.set(Integer.MAX_VALUE);
+
+        runCommand("force-recovery --accept-data-loss " + option);
+
+        assertThat(forceRequestCount).hasValue(2);
+    }
+
+    @Test
+    void movesNoShardBackToADeadSource() {
+        deadNodes = Set.of("s1n2");
+        remainingCopyCount.set(Integer.MAX_VALUE);
+
+        assertThat(runCommand("move-shard %d s1n2".formatted(COPIED_SHARD))).isEqualTo(1);
+
+        assertThat(destinationsByShard).isEmpty();
     }
 
     private int runCommand(String command) {
@@ -173,7 +217,15 @@ class NodeRemovalTest {
         try (exchange) {
             Object body = switch (exchange.getRequestURI().getPath()) {
                 case "/v1/cluster/local" ->
-                    Map.of("recovering_shards", List.of(copiedShard), "blocked_shards", List.of());
+                    Map.of(
+                            "recovering_shards",
+                            List.of(copiedShard),
+                            "blocked_shards",
+                            shardBlocked ? List.of(copiedShard) : List.of());
+                case "/v1/cluster/local/force-recovery" -> {
+                    forceRequestCount.incrementAndGet();
+                    yield Map.of();
+                }
                 case "/v1/cluster/plan" -> createPlan(exchange.getRequestURI().getQuery());
                 case "/v1/cluster/moves" -> {
                     JsonNode move = JSON.readTree(exchange.getRequestBody());
@@ -208,7 +260,8 @@ class NodeRemovalTest {
     }
 
     private Map<String, Object> createPlacement() {
-        boolean copying = remainingCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
+        boolean copying = remainingCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
+                && placementResponseCount.getAndIncrement() != revertedResponseIndex;
         Map<String, Object> copy =
                 Map.of("shard", copiedShard, "source", "s1n2", "destination", "s1n1", "switched", true);
         return Map.of(

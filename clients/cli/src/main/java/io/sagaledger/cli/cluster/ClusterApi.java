@@ -127,8 +127,17 @@ final class ClusterApi implements AutoCloseable {
 
     /** Returns an empty result if {@code node} does not answer. Thread-safe. */
     Optional<LocalState> findLocalState(Node node) {
+        return queryNode(node, "/local", LocalState.class);
+    }
+
+    /** Returns the placement that {@code node} has, or an empty result if it does not answer. Thread-safe. */
+    Optional<Placement> findPlacement(Node node) {
+        return queryNode(node, "", Placement.class);
+    }
+
+    private <T> Optional<T> queryNode(Node node, String path, Class<T> type) {
         try {
-            return Optional.of(callNode(getUrl(node), "GET", "/local", Map.of(), LocalState.class));
+            return Optional.of(callNode(getUrl(node), "GET", path, Map.of(), type));
         } catch (IOException _) {
             return Optional.empty();
         } catch (InterruptedException _) {

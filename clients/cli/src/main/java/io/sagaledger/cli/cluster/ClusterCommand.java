@@ -160,7 +160,7 @@ public final class ClusterCommand {
     @Command(
             name = "remove-node",
             description = "Move a node's shards to the other nodes of its site, and unregister it.")
-    void removeNode(
+    int removeNode(
             @Mixin ConnectionOptions connection,
             @Mixin MoveOptions options,
             @Parameters(paramLabel = "NODE") String node)
@@ -186,15 +186,18 @@ public final class ClusterCommand {
                         .toList());
             }
             client.removeNode(node);
+        } catch (MoveRunner.UnfinishedMoveException exception) {
+            return exception.reportFailure();
         }
         change.writeFiles();
         System.out.printf("%s is not in the cluster. Stop its process and delete its data directory.%n", node);
+        return 0;
     }
 
     @Command(
             name = "rebalance",
             description = "Spread the shards evenly over the nodes of each site, one site at a time.")
-    void rebalanceShards(
+    int rebalanceShards(
             @Mixin ConnectionOptions connection,
             @Mixin MoveOptions options,
             @Option(
@@ -220,19 +223,25 @@ public final class ClusterCommand {
                         .runMoves(moves);
                 System.out.printf("Moved %d replicas.%n", moves.size());
             }
+        } catch (MoveRunner.UnfinishedMoveException exception) {
+            return exception.reportFailure();
         }
+        return 0;
     }
 
     @Command(name = "move-shard", description = "Move a shard's replica to another node of the same site.")
-    void moveShard(
+    int moveShard(
             @Mixin ConnectionOptions connection,
             @Parameters(index = "0", paramLabel = "SHARD") int shard,
             @Parameters(index = "1", paramLabel = "NODE") String destination)
             throws IOException, InterruptedException {
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             new MoveRunner(client, 1, connection.createConfig().retryTimeout()).runMove(shard, destination);
+        } catch (MoveRunner.UnfinishedMoveException exception) {
+            return exception.reportFailure();
         }
         System.out.printf("Shard %d is on %s.%n", shard, destination);
+        return 0;
     }
 
     @Command(name = "drain", description = "Take leadership away from a site or node and fail its readiness probe.")
@@ -278,7 +287,12 @@ public final class ClusterCommand {
                     @Nullable
                     String nodeId,
             @Option(names = "--accept-data-loss", description = "Accept the loss of what only the absent sites hold.")
-                    boolean acceptDataLoss)
+                    boolean acceptDataLoss,
+            @Option(
+                            names = "--omit-move-sources",
+                            description =
+                                    "Also accept the loss of what only the running source of an unfinished move holds.")
+                    boolean omitMoveSources)
             throws IOException, InterruptedException {
         if (!acceptDataLoss) {
             throw new IllegalArgumentException(
@@ -290,8 +304,10 @@ public final class ClusterCommand {
         // revoked.
         try (ClusterApi client = new ClusterApi(connection.createConfig());
                 ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
-            ClusterApi.Placement placement = BlockedMoves.awaitReverts(
-                    client, node -> client.findLocalState(node).or(() -> initialClient.findLocalState(node)));
+            // A recovery counts as blocked after 5 s, and each revert takes up to 3 s more.
+            Duration timeout = connection.createConfig().retryTimeout().multipliedBy(2);
+            List<ClusterApi.Move> blockedMoves = BlockedMoves.awaitReverts(List.of(client, initialClient), timeout);
+            ClusterApi.Placement placement = client.getPlacement();
             List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
             var progress = new ForcedRecoveryProgress(List.of(client, initialClient));
@@ -312,6 +328,9 @@ public final class ClusterCommand {
                 List<Integer> shards =
                         state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
                 if (!shards.isEmpty()) {
+                    if (!omitMoveSources) {
+                        BlockedMoves.checkReverted(blockedMoves);
+                    }
                     try {
                         nodeClient.forceRecovery(node);
                     } catch (RefusedException refusal) {
@@ -330,8 +349,7 @@ public final class ClusterCommand {
             refusals.forEach(refusal -> System.err.println("Not forced: " + refusal));
             if (!forcedShards.isEmpty()) {
                 // By default, this exceeds the 10 s of silence after which the request lapses.
-                outcomeUnknown |= !progress.awaitRecoveries(
-                        connection.createConfig().retryTimeout().multipliedBy(2));
+                outcomeUnknown |= !progress.awaitRecoveries(timeout);
                 placement.moves().stream()
                         .filter(move -> move.switched() && forcedShards.contains(move.shard()))
                         .forEach(move -> System.out.printf(

@@ -1,6 +1,7 @@
 package io.sagaledger.cli.cluster;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.command.RootCommand;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -12,6 +13,21 @@ import java.util.TreeMap;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
 final class MoveRunner {
+    /** A failure after a move was recorded, for which exit code 1 would claim that nothing changed. */
+    static final class UnfinishedMoveException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private UnfinishedMoveException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+
+        /** Prints the message, and returns the command's exit code. */
+        int reportFailure() {
+            System.err.println("error: " + getMessage());
+            return RootCommand.EXIT_OUTCOME_UNKNOWN;
+        }
+    }
+
     private final ClusterApi client;
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
@@ -33,18 +49,54 @@ final class MoveRunner {
     /** Runs {@code moves}, one site at a time. */
     void runMoves(List<ClusterApi.Move> moves) throws IOException, InterruptedException {
         int previousSite = NodeIds.NONE;
-        for (ClusterApi.Move move : moves) {
-            int site = NodeIds.getSite(NodeIds.parse(move.destination()));
-            awaitMoves(site == previousSite ? maxConcurrentMoves - 1 : 0);
-            previousSite = site;
-            startMove(move.shard(), move.destination());
+        try {
+            for (ClusterApi.Move move : moves) {
+                int site = NodeIds.getSite(NodeIds.parse(move.destination()));
+                awaitMoves(site == previousSite ? maxConcurrentMoves - 1 : 0);
+                previousSite = site;
+                startMove(move.shard(), move.destination());
+            }
+            awaitMoves(0);
+        } catch (IOException exception) {
+            throw classifyFailure(exception);
         }
-        awaitMoves(0);
     }
 
     void runMove(int shard, String destination) throws IOException, InterruptedException {
-        startMove(shard, destination);
-        awaitMoves(0);
+        checkCancellation(shard, destination);
+        try {
+            startMove(shard, destination);
+            awaitMoves(0);
+        } catch (IOException exception) {
+            throw classifyFailure(exception);
+        }
+    }
+
+    private IOException classifyFailure(IOException exception) {
+        return probedDestinations.isEmpty() ? exception : new UnfinishedMoveException(exception);
+    }
+
+    /** A move back to the source deletes the destination's copy at once, so it must not replace a running voter with a dead one. */
+    private void checkCancellation(int shard, String source) throws IOException, InterruptedException {
+        ClusterApi.Placement placement = client.getPlacement();
+        for (ClusterApi.Move move : placement.moves()) {
+            if (move.shard() == shard
+                    && move.switched()
+                    && move.source().equals(source)
+                    && !isRunning(placement, source)
+                    && isRunning(placement, move.destination())) {
+                throw new IOException(
+                        ("node=%s does not answer, and moving shard=%d back to it would delete the copy on node=%s. "
+                                        + "Start it first, or let the copy finish")
+                                .formatted(source, shard, move.destination()));
+            }
+        }
+    }
+
+    private boolean isRunning(ClusterApi.Placement placement, String nodeId) {
+        return placement.nodes().stream()
+                .anyMatch(node ->
+                        node.id().equals(nodeId) && client.findLocalState(node).isPresent());
     }
 
     private void startMove(int shard, String destination) throws IOException, InterruptedException {
