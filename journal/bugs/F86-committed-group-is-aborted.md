@@ -45,6 +45,9 @@ It costs two messages for each such group and payer's shard, and two lists in th
 The other refusals are a bank that declines what it had approved, a payee that is closed or suspended since, and a shard without capacity. They apply only when the leg starts again or before its deadline, and until its shard has learned the commit.
 They were left in force, because ignoring one pays a leg after its bank's decline or a confirmed restriction, or exceeds the shard's memory plan.
 
+Only the lack of funds cannot be fixed; the other refusals are a choice. A closed payee has no such reason, because a committed leg is credited to one anyway. The coordinator knows the commit when it opens the branch again, but `OpenBranch` does not
+carry it, so the leg is refused before the repeated decision. A fix would start such a leg at its credit, and was not built. `paysARestartedLegWhosePayerWasFrozenAfterTheCommit` and `paysARestartedLegWhosePayeeWasClosedAfterTheCommit` are expected to fail.
+
 **The only trace of the commit is the credit of a wholly lost leg, and the coordinator has an earlier generation.** The group can then be the retry of one that this generation lost, and the credit that of the first attempt
 ([F141](F141-adopted-leg-commits-retry.md)). The coordinator never knew that attempt. The payer's shard has lost the leg's record, and a credit has its leg's key hash, which both attempts share, but no group id.
 

@@ -28,6 +28,8 @@ in the first run would do so in the second. Recording every write on a second sh
 Let the lost interval also contain the deposit that funded a lost leg, and let the surviving leg's payee withdraw its money. Paying the lost leg then overdraws its payer, and reversing the surviving one overdraws its payee, so no state with all
 legs or none is reachable. Only the bank has both the terms and the funds, and its retry pays the rest.
 
+A model acting as an independent reviewer checked the arguments for these three parts against the code.
+
 A group whose coordinator lost only the commit no longer expires during the reconciliation; see [F23](F23-credited-transfer-is-compensated.md).
 
 ## The issuance cap is inexact (fixed, but for one case)
@@ -45,7 +47,7 @@ The test is `usesNoReturnedAllowanceBeforeTheRecount`.
 
 One case remains: the control shard has lost the recall too, and the borrower has not reported yet (`usesNoReturnedAllowanceBeforeTheBorrowerHasReconciled` is expected to fail). Take that run, and one without the borrower's deposit. The recalled shard and
 the control shard have the same bytes in both, and only the borrower, which can be any shard, differs. A deposit must be refused in the first run, so it must wait in both until every shard has reported. No fix can keep the cap exact without that wait.
-With it, one unavailable shard would stop all deposits after every forced recovery, which is [F85](F85-unreconciled-peer-delays-timers.md) again, and is worse than an excess that needs a currency near its cap. It was not built.
+The wait is needed only on a forced shard whose control shard was forced too. There, one unavailable shard would stop all deposits, which is [F85](F85-unreconciled-peer-delays-timers.md) again, and is worse than an excess that needs a currency near its cap. It was not built.
 
 ## A lost credit is listed instead of repeated (fixed)
 

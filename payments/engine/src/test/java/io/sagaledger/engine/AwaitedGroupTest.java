@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.ParticipantStatus;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Decides groups that are open at a forced recovery of shard 0, their coordinator. The last leg of each needs an approval. */
@@ -128,6 +130,63 @@ class AwaitedGroupTest {
         assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 0L, 10L);
         assertThat(cluster.getTransfer(retry.legIds().get(1)).state()).isEqualTo(TransferState.COMPLETED);
         cluster.assertBalances(PAYERS[1], OPENING_BALANCE - (isBooked ? 0 : 10), 0);
+    }
+
+    /** The second leg lost its debit, and starts again while its shard reconciles with the recovered shard 2. */
+    @ParameterizedTest
+    @CsvSource({"0,false", "1,false", "1,true"})
+    void doesNotCommitARetryBecauseOfALegThatStartedDuringAReconciliation(int payerShard, boolean hasEnded) {
+        TransferId retryId = startRetryDuringReconciliation(payerShard);
+        Runnable earlyRollback = cluster.prepareRollback(0);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(payerShard, 2);
+        cluster.deliverAllMessages();
+        Runnable rollback = hasEnded ? earlyRollback : cluster.prepareRollback(0);
+        if (hasEnded) {
+            decideGroup(retryId, false);
+        }
+
+        forceRecovery(rollback);
+        resumeChannels(1, 2);
+        decideGroup(retryId, false);
+
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 0L, 10L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void debitsACreditedLegOfARetryThatIsDeclinedDuringAReconciliation(int payerShard) {
+        TransferId retryId = startRetryDuringReconciliation(payerShard);
+        submitVerdict(false);
+        fixture.deliverMessagesBetween(0, 1);
+
+        fixture.resumeChannels(payerShard, 2);
+
+        Response.GroupStatus retry = decideGroup(retryId, false);
+        assertThat(cluster.getTransfer(retry.legIds().get(1)).state()).isEqualTo(TransferState.COMPLETED);
+        cluster.assertBalances(PAYERS[payerShard], OPENING_BALANCE - 10, 0);
+    }
+
+    /** Repeats a request that the coordinator refuses, after the reconciliation. */
+    private TransferId startRetryDuringReconciliation(int payerShard) {
+        CreateTransferGroup request = createRequest(PAYERS[payerShard], PAYEES[2]);
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        decideGroup(startGroup(request), true);
+        fixture.forceRecovery(1, payerRollback);
+        forceRecovery(coordinatorRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.resumeChannels(1, 2);
+        fixture.forceRecovery(2, cluster.prepareRollback(2));
+        fixture.resumeChannels(1 - payerShard, 2);
+        cluster.applyFindings(payerShard, 2, 0);
+        if (cluster.submitRequest(request) instanceof Response.Problem problem) {
+            assertThat(payerShard).isZero();
+            assertThat(problem.code()).isEqualTo(ErrorCode.OVERLOADED);
+            fixture.resumeChannels(payerShard, 2);
+        }
+        return startGroup(request);
     }
 
     @Test

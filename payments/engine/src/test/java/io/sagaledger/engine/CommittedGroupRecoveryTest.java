@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
@@ -42,8 +44,9 @@ class CommittedGroupRecoveryTest {
         assertAllLegsPaid(id);
     }
 
-    @Test
-    void paysEveryLegOfAGroupWhoseCommitOnlyACreditShows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysEveryLegOfAGroupWhoseCommitOnlyACreditShows(boolean deliversBetweenResumptions) {
         TransferId id = fixture.startGroup("key", LEGS);
         Runnable coordinatorRollback = cluster.prepareRollback(0);
         fixture.deliverUntil(() -> cluster.getOwner(1).machine.getStatistics().held() == 1);
@@ -54,7 +57,9 @@ class CommittedGroupRecoveryTest {
 
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(0, 2);
-        fixture.deliverMessagesBetween(0, 1);
+        if (deliversBetweenResumptions) {
+            fixture.deliverMessagesBetween(0, 1);
+        }
         fixture.resumeChannels(1, 2);
 
         assertAllLegsPaid(id);
@@ -141,6 +146,68 @@ class CommittedGroupRecoveryTest {
         fixture.assertNothingOpen();
         List<Long> balances = fixture.listBalances(PAYEES);
         assertAll(() -> assertThat(balances).containsExactly(20L, 0L, 10L));
+    }
+
+    /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        fixture.awaitOutcome(id);
+        fixture.assertNothingOpen();
+        List<Long> balances = fixture.listBalances(PAYEES);
+        assertAll(() -> assertThat(balances).isIn(List.of(20L, 0L, 10L), List.of(0L, 0L, 0L)));
+    }
+
+    /** A committed leg is credited to a closed payee, but its restart precedes the repeated decision. */
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysARestartedLegWhosePayeeWasClosedAfterTheCommit() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        cluster.submitRequest(new UpdateAccount(PAYEES[1], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        fixture.awaitOutcome(id);
+        fixture.assertNothingOpen();
+        List<Long> balances = fixture.listBalances(PAYEES);
+        assertAll(() -> assertThat(balances).containsExactly(20L, 10L, 0L));
+    }
+
+    /** The retry's first leg completes from its surviving credit, and the second one starts after the deadline. */
+    @Test
+    @ExpectedToFail(value = "F150", withExceptions = MultipleFailuresError.class)
+    void paysNoLegOfARetryThatStartsAfterTheDeadline() {
+        long[] terms = {PAYERS[0], PAYEES[2], 20, PAYERS[1], PAYEES[1], 10};
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        fixture.runGroup("key", terms);
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.resumeChannels(1, 2);
+
+        TransferId id = fixture.startGroup("key", terms);
+        cluster.advanceTime(DOWNTIME_MILLIS);
+        cluster.expireSagas();
+
+        fixture.awaitOutcome(id);
+        fixture.assertNothingOpen();
+        List<Long> balances = fixture.listBalances(PAYEES);
+        assertAll(() -> assertThat(balances).containsExactly(0L, 0L, 20L));
     }
 
     private void approveCalls(int shard) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,8 +66,7 @@ class RandomGroupRecoveryTest {
         Response.GroupStatus group = fixture.awaitOutcome(id);
         fixture.assertNothingOpen();
         // Each amount is a digit of the total.
-        long paidAmount =
-                fixture.listBalances(PAYEES).stream().mapToLong(Long::longValue).sum();
+        long paidAmount = sumBalances(PAYEES);
         assertThat(Long.toString(paidAmount)).matches(declinedShard < 0 ? "[01]+" : "0");
         if (paidAmount > 0) {
             assertThat(group.state()).isEqualTo(TransferState.COMPLETED);
@@ -74,6 +74,70 @@ class RandomGroupRecoveryTest {
                     .map(legId -> cluster.submitRequest(new GetTransfer(legId, true)))
                     .noneMatch(response -> response instanceof Response.Transfer leg && leg.reason() != null);
         }
+    }
+
+    /** The first leg is within shard 0, which loses the whole group. Two more recoveries overlap the retry, whose first leg is declined. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void paysNoDeclinedLegOfARetryAndDebitsEveryCreditedOne(int seed) {
+        var random = new Random(seed * 7_919L);
+        long[] terms = createTerms(random);
+        terms[1] = PAYEES[0];
+        Map<Integer, Runnable> rollbacksByShard = new TreeMap<>(Map.of(0, cluster.prepareRollback(0)));
+        if (random.nextBoolean()) {
+            rollbacksByShard.put(1, cluster.prepareRollback(1));
+        }
+        fixture.startGroup("key", terms);
+        runRandomSteps(random, rollbacksByShard, shard -> submitVerdicts(shard, true));
+        rollbacksByShard.forEach(fixture::forceRecovery);
+        resumeAllChannels(random);
+
+        fixture.forceRecovery(2, cluster.prepareRollback(2));
+        fixture.resumeChannels(0, 2);
+        cluster.applyFindings(1, 2, 0);
+        TransferId id = fixture.startGroup("key", terms);
+        rollbacksByShard.clear();
+        if (random.nextBoolean()) {
+            rollbacksByShard.put(0, cluster.prepareRollback(0));
+        }
+        if (random.nextBoolean()) {
+            submitVerdicts(0, false);
+        }
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(1, 2);
+        runRandomSteps(random, rollbacksByShard, shard -> {
+            if (shard != 0) {
+                submitVerdicts(shard, random.nextBoolean());
+            }
+        });
+        rollbacksByShard.computeIfAbsent(0, cluster::prepareRollback);
+        rollbacksByShard.forEach(fixture::forceRecovery);
+        resumeAllChannels(random);
+        submitVerdicts(0, false);
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPENSATED);
+        fixture.assertNothingOpen();
+        long paidAmount = sumBalances(PAYEES);
+        assertThat(Long.toString(paidAmount)).matches("[01]*0");
+        assertThat(sumBalances(PAYERS)).isEqualTo(SHARD_COUNT * GroupFixture.OPENING_BALANCE - paidAmount);
+    }
+
+    /** Delivers random messages, and adds the rollbacks of random shards to {@code rollbacksByShard}. */
+    private void runRandomSteps(Random random, Map<Integer, Runnable> rollbacksByShard, IntConsumer verdictSubmitter) {
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int shard = random.nextInt(SHARD_COUNT);
+            if (random.nextInt(STEP_COUNT / 3) == 0) {
+                rollbacksByShard.computeIfAbsent(shard, cluster::prepareRollback);
+            }
+            fixture.deliverFirstMessage(shard, (shard + 1 + random.nextInt(SHARD_COUNT - 1)) % SHARD_COUNT);
+            verdictSubmitter.accept(shard);
+        }
+    }
+
+    private long sumBalances(long[] accounts) {
+        return fixture.listBalances(accounts).stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private static long[] createTerms(Random random) {

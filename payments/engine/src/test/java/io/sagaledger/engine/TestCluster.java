@@ -173,26 +173,32 @@ final class TestCluster {
             int peer = firstShard + secondShard - shard;
             TestReplica owner = owners.get(shard);
             owner.outbox.removeIf(message -> message.destination() == peer);
-            for (long startMillis = firstMillis; startMillis != ChannelReconciler.END_OF_TIME; ) {
-                byte[] description = owners.get(peer)
-                        .machine
-                        .getChannelReconciler()
-                        .describeEffects(shard, startMillis)
-                        .apply(owners.get(peer).history)
-                        .get();
-                ChannelReconciler.Comparison comparison = owner.machine
-                        .getChannelReconciler()
-                        .compareEffects(peer, startMillis, description)
-                        .apply(owner.history);
-                applyEntry(
-                        shard,
-                        replica -> replica.machine
-                                .getChannelReconciler()
-                                .applyFindings(peer, new ByteReader(comparison.findings())));
-                startMillis = comparison.endMillis();
-            }
+            applyFindings(shard, peer, firstMillis);
             applyEntry(shard, replica -> replica.machine.getChannelReconciler().applyChannelReset(peer));
             owner.generations[peer] = owners.get(peer).generations[peer];
+        }
+    }
+
+    /** Applies the findings of {@code peer} on {@code shard}, which is then reconciling until the reset of their channels. */
+    void applyFindings(int shard, int peer, long firstMillis) {
+        TestReplica owner = owners.get(shard);
+        for (long startMillis = firstMillis; startMillis != ChannelReconciler.END_OF_TIME; ) {
+            byte[] description = owners.get(peer)
+                    .machine
+                    .getChannelReconciler()
+                    .describeEffects(shard, startMillis)
+                    .apply(owners.get(peer).history)
+                    .get();
+            ChannelReconciler.Comparison comparison = owner.machine
+                    .getChannelReconciler()
+                    .compareEffects(peer, startMillis, description)
+                    .apply(owner.history);
+            applyEntry(
+                    shard,
+                    replica -> replica.machine
+                            .getChannelReconciler()
+                            .applyFindings(peer, new ByteReader(comparison.findings())));
+            startMillis = comparison.endMillis();
         }
     }
 

@@ -118,6 +118,10 @@ public final class AwaitedPeers {
                 .add(message);
     }
 
+    public boolean hasMessages() {
+        return !messagesByGroupId.isEmpty();
+    }
+
     public boolean containsMessages(TransferId groupId) {
         return !messagesByGroupId.isEmpty() && messagesByGroupId.containsKey(groupId);
     }

@@ -4,6 +4,7 @@ import io.sagaledger.engine.group.GroupOutbox;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.reconciliation.DeferredMessages;
+import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts transfer groups, and passes their messages to this shard's coordinator or branches. */
 public final class TransferGroups {
+    private static final Response.Problem RECONCILIATION_IN_PROGRESS = new Response.Problem(
+            ErrorCode.OVERLOADED,
+            "A leg may retry a missing debit whose payee's shard is reconciling. The request had no effect.");
+
     private final MachineState state;
     private final KeyLookup keys;
     private final GroupOutbox outbox;
@@ -54,6 +59,10 @@ public final class TransferGroups {
                 participantId, OpenGroup.listShards(request.legs(), state.context.getSharding()));
         if (problem == null) {
             problem = branches.checkCapacity(caller.principal(), participantId, request.legs());
+        }
+        if (problem == null
+                && request.legs().stream().anyMatch(leg -> LostDebits.mayRetryReconcilingLoss(leg, state))) {
+            problem = RECONCILIATION_IN_PROGRESS;
         }
         if (problem == null) {
             problem = branches.checkFirstLeg(request);

@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * After a forced recovery, defers a coordinator's messages about the legs whose payees' shards have not reported. The credit of such a leg can have
+ * After a forced recovery, defers a coordinator's messages about the legs whose payees' shards have not reported, or are reconciling. The credit of such a leg can have
  * survived, so the leg must not be refused, and its coordinator must not abort.
  */
 public record DeferredMessages(MachineState state) {
     /** Stores {@code message} if it must wait for a peer, and returns whether it did. */
     public boolean tryDeferMessage(GroupMessage message) {
-        if (state.awaitedPeers.isEmpty() || !needsFindings(message)) {
+        if (!needsFindings(message)) {
             return false;
         }
         state.awaitedPeers.deferMessage(message);
@@ -36,8 +36,9 @@ public record DeferredMessages(MachineState state) {
 
     private boolean awaitsPayeeShard(GroupLeg leg) {
         Sharding sharding = state.context.getSharding();
-        return sharding.getShard(leg.payer()) == state.context.getShard()
-                && state.awaitedPeers.containsPeer(sharding.getShard(leg.payee()));
+        return (sharding.getShard(leg.payer()) == state.context.getShard()
+                        && state.awaitedPeers.containsPeer(sharding.getShard(leg.payee())))
+                || LostDebits.mayRetryReconcilingLoss(leg, state);
     }
 
     /** Removes and returns all deferred messages. No leg of a committed group is overdue before the commit that follows its opening. */

@@ -9,6 +9,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -16,6 +17,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -93,6 +95,18 @@ public final class LostDebits {
         return loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)
                 ? null
                 : loss;
+    }
+
+    /** Returns whether this shard pays {@code leg}, and a reconciliation in progress can change a missing debit that the leg may retry. */
+    public static boolean mayRetryReconcilingLoss(GroupLeg leg, MachineState state) {
+        Sharding sharding = state.context.getSharding();
+        return state.losses.isReconciling(sharding.getShard(leg.payee()))
+                && state.context.getRules().defersAborts()
+                && sharding.getShard(leg.payer()) == state.context.getShard()
+                && state.losses
+                        .streamMissingDebits(leg.payee())
+                        .anyMatch(loss -> loss.state() == Loss.State.OPEN
+                                && loss.transfer().amount() == leg.amount());
     }
 
     /** Returns the missing debit that the new {@code saga} retries and that the operator is booking, or null. */

@@ -338,6 +338,10 @@ public final class PaymentReconciler implements ChannelReconciler {
                 repeatPayeeLookups(peerShard);
                 groups.applyChannelReset(peerShard);
             }
+            // An awaited peer's resumption applies them.
+            if (state.awaitedPeers.hasMessages() && !isAwaited(peerShard)) {
+                groups.groupResumer().run();
+            }
         }
     }
 
