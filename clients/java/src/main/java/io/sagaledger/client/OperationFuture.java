@@ -88,7 +88,8 @@ class OperationFuture<T> extends CompletableFuture<T> {
 
     @Override
     public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> function) {
-        return markRecovery(super.exceptionally(function));
+        var recovery = new RecoveryWork(work);
+        return markRecovery(super.exceptionally(recovery.guardFunction(function)), recovery);
     }
 
     @Override
@@ -98,12 +99,14 @@ class OperationFuture<T> extends CompletableFuture<T> {
 
     @Override
     public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> function, Executor executor) {
-        return markRecovery(super.exceptionallyAsync(function, executor));
+        var recovery = new RecoveryWork(work);
+        return markRecovery(super.exceptionallyAsync(recovery.guardFunction(function), executor), recovery);
     }
 
     @Override
     public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> function) {
-        return markRecovery(super.handle(function));
+        var recovery = new RecoveryWork(work);
+        return markRecovery(super.handle(recovery.guardFunction(function)), recovery);
     }
 
     @Override
@@ -114,7 +117,8 @@ class OperationFuture<T> extends CompletableFuture<T> {
     @Override
     public <U> CompletableFuture<U> handleAsync(
             BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
-        return markRecovery(super.handleAsync(function, executor));
+        var recovery = new RecoveryWork(work);
+        return markRecovery(super.handleAsync(recovery.guardFunction(function), executor), recovery);
     }
 
     @Override
@@ -181,8 +185,9 @@ class OperationFuture<T> extends CompletableFuture<T> {
         return first;
     }
 
-    private <U> CompletableFuture<U> markRecovery(CompletableFuture<U> newStage) {
-        return replaceWork(newStage, new RecoveryWork(work, newStage));
+    private static <U> CompletableFuture<U> markRecovery(CompletableFuture<U> newStage, RecoveryWork recovery) {
+        recovery.setStage(newStage);
+        return replaceWork(newStage, recovery);
     }
 
     private static <U> CompletableFuture<U> replaceWork(CompletableFuture<U> newStage, CancellableWork work) {

@@ -167,6 +167,29 @@ class CancellationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void concurrentCancellationStartsNoFallback(boolean cancelsSource) throws Exception {
+        try (var node = createDelayedNode(new CountDownLatch(1), MockNode.COMPLETED);
+                var client = node.createClient()) {
+            List<String> calls = new ArrayList<>();
+            var source = client.getAccount(1);
+            var chain = source.exceptionally(failure -> {
+                        calls.add("exceptionally");
+                        return null;
+                    })
+                    .handle((account, failure) -> calls.add("handle"));
+            // The first call of cancel is descheduled after its first phase, which has decided its result.
+            assertThat(((OperationFuture<?>) chain).getWork().stopAttempts())
+                    .isEqualTo(CancellableWork.StopResult.CANCELLED);
+
+            (cancelsSource ? source : chain).cancel(true);
+
+            assertThat(calls).isEmpty();
+            assertThat(chain).isCompletedExceptionally();
+        }
+    }
+
     private static MockNode createDelayedNode(CountDownLatch answer, MockNode.Response response) throws IOException {
         return new MockNode(request -> {
             answer.await();
