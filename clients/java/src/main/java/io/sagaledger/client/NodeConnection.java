@@ -10,6 +10,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +111,12 @@ final class NodeConnection implements AutoCloseable {
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
             ready = false;
             tryNextAddress(target);
+            // A TLS connection can also report a handshake failure after the request, as in a renegotiation.
+            if (exception instanceof SSLHandshakeException
+                    && !content.method().equals("GET")
+                    && !isCertificateRejection(exception)) {
+                throw createNoResponse(exception, exception);
+            }
             throw createUnreachable(exception);
         } catch (SagaledgerException problem) {
             recordProblem(problem);
@@ -119,8 +126,7 @@ final class NodeConnection implements AutoCloseable {
             // The interrupt that aborts an exchange would otherwise read like one of the caller's thread.
             Object cause =
                     exchange.isAborted() ? "the node stopped responding, so the client aborted the request" : exception;
-            throw SagaledgerException.createOutcomeUnknown(
-                    "No response from %s: %s".formatted(baseUrl, cause), exception);
+            throw createNoResponse(cause, exception);
         } finally {
             exchange.endExchange();
             openExchanges.remove(exchange);
@@ -162,6 +168,16 @@ final class NodeConnection implements AutoCloseable {
             // Its selector needs file descriptors, which the process may lack for a while.
             throw createUnreachable(exception);
         }
+    }
+
+    private static boolean isCertificateRejection(@Nullable Throwable failure) {
+        return failure != null
+                && (failure instanceof CertificateException || isCertificateRejection(failure.getCause()));
+    }
+
+    private SagaledgerException createNoResponse(Object description, Exception cause) {
+        return SagaledgerException.createOutcomeUnknown(
+                "No response from %s: %s".formatted(baseUrl, description), cause);
     }
 
     private SagaledgerException createUnreachable(Exception cause) {
