@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -46,6 +48,21 @@ class ConnectionTest extends GatewayTestBase {
 
         assertThat(response.lines().filter(line -> line.contains("balance")).count())
                 .isEqualTo(100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"caf%E9", "%C3", "%C0%AF", "%ED%A0%80"})
+    void refusesAQueryThatIsNotUtf8(String key) throws Exception {
+        assertThat(exchangeRaw("GET /v1/transfers?payer=1&key=" + key + HEADERS + "Connection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(backend.requests).isEmpty();
+    }
+
+    @Test
+    void decodesUnescapedBytesOfAQueryAsUtf8() throws Exception {
+        exchangeRaw("GET /v1/transfers?payer=1&key=é€%EF%BF%BD" + HEADERS + "Connection: close\r\n\r\n");
+
+        assertThat(backend.requests).containsExactly(new FindTransfer(1, PackedKey.of("é€\uFFFD"), true, true));
     }
 
     @ParameterizedTest

@@ -67,11 +67,15 @@ public final class HttpRouter implements RequestHandler {
         Map<String, List<String>> query;
         try {
             QueryStringDecoder target = new QueryStringDecoder(
-                    exchange.getHead().uri(), StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
+                    RequestTarget.normalizeUri(exchange.getHead().uri()),
+                    StandardCharsets.UTF_8,
+                    true,
+                    MAX_QUERY_PARAMETERS,
+                    true);
             segments = Route.splitPath(target.rawPath());
             query = target.parameters();
         } catch (IllegalArgumentException exception) {
-            onViolation(exchange, HttpViolation.ofMalformedRequest("invalid percent-encoding in the URI"));
+            onViolation(exchange, HttpViolation.ofMalformedRequest("invalid percent-encoding or UTF-8 in the URI"));
             return;
         }
         for (Route route : routes) {
