@@ -79,6 +79,17 @@ class BatchTest extends GatewayTestBase {
     }
 
     @Test
+    void givesNoIndexToALongBlankLine() throws Exception {
+        DuplexClient batch = openBatch("");
+        String padding = " \t".repeat(GatewayLimits.DEFAULT.maxLineBytes());
+        batch.writeJson(padding + "\r\n" + READ_LINE + READ_LINE.strip());
+        batch.writeJson(padding + "\n" + READ_LINE + padding);
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 200, 1, 413, 2, 200));
+    }
+
+    @Test
     void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
         exceedShare();
         DuplexClient batch = openBatch("");

@@ -11,6 +11,7 @@ final class LineSplitter {
     private byte[] line = new byte[INITIAL_LINE_BYTES];
     private int lineLength;
     private boolean lineTooLong;
+    private boolean lineBlank = true;
     private boolean lineComplete;
 
     LineSplitter(int maxLineBytes) {
@@ -36,8 +37,9 @@ final class LineSplitter {
         return lineComplete;
     }
 
+    /** False for a blank line of any length, because that must get no index. */
     boolean isLineTooLong() {
-        return lineTooLong;
+        return lineTooLong && !lineBlank;
     }
 
     /** Returns an array that starts with the current line, without its line feed. */
@@ -52,10 +54,15 @@ final class LineSplitter {
     void discardLine() {
         lineLength = 0;
         lineTooLong = false;
+        lineBlank = true;
         lineComplete = false;
     }
 
     private void appendToLine(ByteBuf content, int length) {
+        lineBlank = lineBlank
+                && content.forEachByte(
+                                content.readerIndex(), length, value -> value == ' ' || value == '\t' || value == '\r')
+                        < 0;
         lineTooLong |= length > maxLineBytes - lineLength;
         if (lineTooLong) {
             content.skipBytes(length);
