@@ -40,6 +40,25 @@ class HistoryRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void parsesLeapSecondsAndLongFractions() throws Exception {
+        for (Map.Entry<String, Long> example : Map.of(
+                        "1972-06-30T23:59:60Z", 78_796_800_000L,
+                        "1972-06-30T15:59:60.5-08:00", 78_796_800_000L,
+                        "1970-01-01T00:00:01.0020000000Z", 1_002L,
+                        "1970-01-01T00:00:01.002000000001Z", 1_003L,
+                        "1970-01-01T00:00:01.9999999999Z", 2_000L)
+                .entrySet()) {
+            assertThat(sendAsOperator("GET /v1/accounts/1/entries?to=" + example.getKey(), "")
+                            .status())
+                    .as(example.getKey())
+                    .isEqualTo(200);
+            assertThat(backend.requests)
+                    .last()
+                    .isEqualTo(new ListEntries(1, 100, 0, true, new TimeRange(0, example.getValue())));
+        }
+    }
+
+    @Test
     void namesTheInvalidParameter() throws Exception {
         for (Map.Entry<String, String> example : Map.of(
                         "accounts/1/entries?from=2027-01-01", "from",

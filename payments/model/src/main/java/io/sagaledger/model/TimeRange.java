@@ -42,7 +42,7 @@ public record TimeRange(long fromMillis, long toMillis) {
     private static @Nullable OffsetDateTime parseTime(String text) {
         try {
             // Query decoding turns the unescaped plus sign of a UTC offset into a space.
-            return OffsetDateTime.parse(text.replace(' ', '+'));
+            return Rfc3339.parseTime(text.replace(' ', '+'));
         } catch (DateTimeParseException _) {
             return null;
         }

@@ -1,9 +1,9 @@
 package io.sagaledger.cli.api;
 
 import io.sagaledger.client.TimeRange;
+import io.sagaledger.model.Rfc3339;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class TimeRangeOptions {
         public Instant convert(String text) {
             try {
                 return text.contains(":")
-                        ? OffsetDateTime.parse(text).toInstant()
+                        ? Rfc3339.parseTime(text).toInstant()
                         : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
             } catch (DateTimeParseException _) {
                 throw new TypeConversionException(
