@@ -5,7 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 
 /** Limits the number of HTTP/1.1 header fields, because a decoded field of 4 bytes occupies about 120. */
-final class BoundedHeadersFactory implements HttpHeadersFactory {
+public final class BoundedHeadersFactory implements HttpHeadersFactory {
     private static final int MAX_FIELD_COUNT = 128;
 
     @Override

@@ -12,6 +12,7 @@ import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
@@ -23,6 +24,7 @@ import io.netty.resolver.AddressResolver;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.gateway.http.BoundedHeadersFactory;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
@@ -37,6 +39,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
     static final int MAX_RESPONSE_BYTES = 2 << 20;
 
     private static final String SIGNATURE_HEADER = "Sagaledger-Signature";
+    private static final int MAX_HEADER_BYTES = 32 << 10;
     private static final int MAX_CONNECTIONS = 128;
     private static final int MAX_WAITING_POSTS = 1024;
     /** Below the keep-alive timeout of common servers, so that a post rarely races with the server's close. */
@@ -121,7 +124,13 @@ final class Endpoint extends AbstractChannelPoolHandler {
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                        new HttpClientCodec(),
+                        new HttpClientCodec(
+                                new HttpDecoderConfig()
+                                        .setMaxHeaderSize(MAX_HEADER_BYTES)
+                                        .setHeadersFactory(new BoundedHeadersFactory())
+                                        .setTrailersFactory(new BoundedHeadersFactory()),
+                                HttpClientCodec.DEFAULT_PARSE_HTTP_AFTER_CONNECT_REQUEST,
+                                HttpClientCodec.DEFAULT_FAIL_ON_MISSING_RESPONSE),
                         new EndpointConnection(pacer));
     }
 

@@ -190,6 +190,22 @@ class ApprovalPosterTest {
     }
 
     @Test
+    void acceptsALargeResponseHeader() {
+        server.createContext("/cookie", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.getResponseHeaders().add("Set-Cookie", "a".repeat(31 << 10));
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(APPROVED_LINE.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        String url = "http://localhost:%d/cookie".formatted(server.getAddress().getPort());
+
+        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+                .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.APPROVED, null)));
+    }
+
+    @Test
     void acceptsByteOrderMarkBlankLinesAndUnknownFields() throws IOException {
         String body = "\uFEFF\r\n{\"verdict\":\"approved\"}\r\n\r\n"
                 + APPROVED_LINE.replace("{", "{\"score\":{\"verdict\":\"declined\"},");
