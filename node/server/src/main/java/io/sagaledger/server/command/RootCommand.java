@@ -48,7 +48,13 @@ public final class RootCommand {
                         commandLine);
             }
         }
-        int exitCode = commandLine.execute(arguments);
+        CommandLine.IExecutionStrategy strategy = commandLine.getExecutionStrategy();
+        int exitCode = commandLine
+                .setExecutionStrategy(parsed -> {
+                    OptionValues.checkValues(parsed, List.of(arguments));
+                    return strategy.execute(parsed);
+                })
+                .execute(arguments);
         commandLine.getOut().flush();
         if (System.out.checkError()) {
             commandLine
@@ -62,6 +68,7 @@ public final class RootCommand {
     public static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new RootCommand());
         subcommands.forEach(root::addSubcommand);
+        OptionValues.allowLeadingHyphens(root);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((exception, commandLine, _) -> reportFailure(exception, commandLine));
