@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ApprovalService {
     /** A transfer is remembered past its deadline, because the two clocks may differ by this much. */
-    private static final long RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(10);
+    static final long RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(10);
 
     private static final class Review {
         long highestEpoch = -1;
@@ -73,7 +73,8 @@ final class ApprovalService {
         if (answer == null) {
             answer = policy.decideTransfer(request);
             if (answer.delayMillis() > 0) {
-                var verdict = new LateVerdict(request.transferId(), request.type(), request.epoch(), answer);
+                var verdict = new LateVerdict(
+                        request.transferId(), request.type(), request.epoch(), answer, request.deadlineMillis());
                 lateVerdicts.addItem(nowMillis + answer.delayMillis(), new ScheduledVerdict(review, verdict));
                 answer = Decision.UNDECIDED;
             }
