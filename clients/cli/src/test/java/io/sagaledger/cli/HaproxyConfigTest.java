@@ -108,6 +108,14 @@ class HaproxyConfigTest {
     }
 
     @Test
+    void forwardsTheUrlOfAThousandLongIds() throws Exception {
+        startProxy(HEALTH_CHECKS);
+        String ids = "9007199254740991%2C".repeat(999) + "9007199254740991";
+
+        assertThat(sendRequest(client, port, "/accounts?ids=" + ids).join()).isEqualTo(200);
+    }
+
+    @Test
     void doesNotRepeatARequestWhoseClientHasLeft() throws Exception {
         startProxy(HEALTH_CHECKS);
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
