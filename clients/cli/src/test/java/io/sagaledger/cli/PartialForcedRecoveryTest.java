@@ -29,6 +29,7 @@ class PartialForcedRecoveryTest {
 
     private final Queue<Integer> forceStatuses = new ConcurrentLinkedQueue<>();
     private volatile boolean lapses;
+    private volatile boolean refusesReport;
 
     /** The {@code Authorization} header that the recovery makes invalid. */
     private volatile String lostAuthorization = "";
@@ -54,10 +55,18 @@ class PartialForcedRecoveryTest {
     @ParameterizedTest
     @CsvSource({"200,200,0", "200,503,3", "503,200,3", "503,503,1", "200,0,4", "0,503,4"})
     void exitsWith1OnlyIfNoNodeCanHaveBeenForced(int firstStatus, int secondStatus, int expectedExitCode) {
+        refusesReport = true;
         forceStatuses.addAll(List.of(firstStatus, secondStatus));
 
         assertThat(Main.executeCommand(createArguments())).isEqualTo(expectedExitCode);
         assertThat(forceStatuses).isEmpty();
+    }
+
+    @Test
+    void exitsWith0AfterTheReportOfLostControls() {
+        forceStatuses.addAll(List.of(200, 200));
+
+        assertThat(CommandOutput.captureOutput(0, createArguments())).contains("since 2027-02-01T00:00:09Z");
     }
 
     @Test
@@ -121,6 +130,10 @@ class PartialForcedRecoveryTest {
                     && lostAuthorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
                 status = 401;
                 body = "{\"code\":\"unauthorized\"}";
+            }
+            if (refusesReport && !path.startsWith("/v1/cluster") && !path.equals("/readyz")) {
+                status = 403;
+                body = "{\"code\":\"forbidden\"}";
             }
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));

@@ -75,6 +75,11 @@ class ClusterClockTest {
     }
 
     @Test
+    void ignoresAnOwnerWhoseClockHasRunAheadForTwoMinutesWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(30_000));
+    }
+
+    @Test
     void ignoresTwoFollowersWhoseClocksRunAheadWhileTwoSitesAreAbsent() {
         assertExactLogTime(startThreeSitesWithDrift(0, 30_000, 30_000));
     }

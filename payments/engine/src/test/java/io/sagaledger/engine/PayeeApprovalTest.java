@@ -236,6 +236,7 @@ class PayeeApprovalTest {
         "100,0,35,APPROVING",
         "100,0,55,COMPENSATED",
         "400,0,35,APPROVING",
+        "400,0,55,COMPENSATED",
         "55,7,15,COMPENSATED"
     })
     void asksForTheCreditsOfOtherBanksWhileOneBanksNoticesExceedTheLimit(
