@@ -8,6 +8,6 @@ Found by a model acting as an independent tester.
 
 **Fix.** `idempotency_key_reused` now passes. The key belongs to a different request, so the interrupted attempt cannot apply while that key lasts. A client that retried after the 504 got the same answer.
 
-**What remains.** Any other problem after an interrupted attempt, such as a refused verdict, is still 504. It depends on state that the first attempt may have changed, or may meet later, so reporting it could be a wrong answer.
+**What remains.** Any other problem after an interrupted attempt, such as a refused verdict, is still 504, against P12. It depends on state that the first attempt may have changed, or may meet later, so reporting it could be a wrong answer.
 
-**Test.** `RouterTest.reportsAReusedKeyAfterAnInterruptedAttempt`. The test after it keeps the 504 for other problems.
+**Test.** `RouterTest.reportsAReusedKeyAfterAnInterruptedAttempt`. The test after it keeps the 504 for other problems of a new write. `reportsTheProblemOfADecisionAfterAnInterruptedAttempt` is expected to fail.

@@ -20,3 +20,4 @@ The first version also repeated reads that had timed out, and accepted a sibling
 ## Test
 
 `MonitoredStoreTest.keepsItsAccessAndReportsDamageIfOnlyOneObjectIsUnreadable` and `reportsDamageOfAKeyIdAndItsSalt`. Its `reportsNoDamage` tests cover the faults that are the node's.
+`keepsItsAccessAndReportsDamageIfAnUnreadableObjectHasOnlySmallSiblings` is expected to fail.

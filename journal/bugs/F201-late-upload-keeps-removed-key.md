@@ -14,8 +14,9 @@ The key was selected at the start of an upload, and `archive reencrypt` sees onl
 
 ## What remains
 
-A rename or an S3 request that its node has abandoned can still take effect after step 3. If it replaces an object that a retry stored under the same name, that object has the old key until the scrub finds it. This was not reproduced.
+A rename or an S3 request that its node has abandoned can still take effect after step 3. If it replaces an object that a retry stored under the same name, that object has the old key until the scrub finds it. Meanwhile `restore` fails, although `archive status` prints a current cut. A test shows this with a store that delays the upload; it was not run on a real cluster.
 
 ## Test
 
 `EncryptedObjectStoreTest.repeatsAnUploadThatOutlastsAKeyRotation`, `TimeLimitedStoreTest.endsATimedOutUploadAtItsNextProgress` and `ShardUploaderTest.readsTheLogOfTheSuccessorIfALateUploadIsUnreadable`.
+`ShardUploaderTest.readsTheLogIfAnAbandonedUploadTakesEffectAfterAKeyRotation` is expected to fail.

@@ -1,6 +1,7 @@
 package io.sagaledger.replica.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.TestRequest;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** No peer answers, so only the local replica can execute a call. */
 class RouterTest implements LocalReplicas {
@@ -114,6 +117,17 @@ class RouterTest implements LocalReplicas {
                         refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN));
     }
 
+    /** A verdict is such a decision, and its problem can be a stale epoch. */
+    @Test
+    @ExpectedToFail(value = "F194", withExceptions = MultipleFailuresError.class)
+    void reportsTheProblemOfADecisionAfterAnInterruptedAttempt() {
+        Reply problem = createProblem(false);
+
+        Reply reply = replyAfterInterruption(WorkClass.DECISION, Idempotency.NATURAL, problem);
+
+        assertAll(() -> assertThat(reply).isSameAs(problem));
+    }
+
     private static Reply createProblem(boolean keyReused) {
         return new Reply.Executed(Stubs.createStub(MachineResponse.class, (method, _) -> switch (method) {
             case "isProblem" -> true;
@@ -123,9 +137,13 @@ class RouterTest implements LocalReplicas {
     }
 
     private Reply replyAfterInterruption(Reply secondReply) {
+        return replyAfterInterruption(WorkClass.NEW_WRITE, Idempotency.KEYED, secondReply);
+    }
+
+    private Reply replyAfterInterruption(WorkClass workClass, Idempotency idempotency, Reply secondReply) {
         MachineRequest write = Stubs.createStub(MachineRequest.class, (method, _) -> switch (method) {
-            case "getWorkClass" -> WorkClass.NEW_WRITE;
-            case "getIdempotency" -> Idempotency.KEYED;
+            case "getWorkClass" -> workClass;
+            case "getIdempotency" -> idempotency;
             default -> false;
         });
         router.callShard(0, new Call.Execute(new Principal(2, 2), write), replies::add);

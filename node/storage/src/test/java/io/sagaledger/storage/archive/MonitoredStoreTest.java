@@ -2,6 +2,8 @@ package io.sagaledger.storage.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ForwardingObjectStore;
@@ -26,6 +28,8 @@ import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class MonitoredStoreTest {
     private static final int[] MEMBERS = {0, 1, 2};
@@ -138,8 +142,23 @@ class MonitoredStoreTest {
     }
 
     @Test
-    void reportsNoDamageIfOnlyMuchSmallerObjectsAreReadable() throws IOException {
+    @ExpectedToFail(value = "F200", withExceptions = MultipleFailuresError.class)
+    void keepsItsAccessAndReportsDamageIfAnUnreadableObjectHasOnlySmallSiblings() throws IOException {
         failReads("logs/1"::equals);
+        store.putObject("logs/1", new byte[8000]);
+
+        Throwable error = catchThrowable(() -> store.readObject("logs/1"));
+        ArchiveAccess access = getAccessAfterSeconds(2);
+
+        assertThat(error).isInstanceOf(IOException.class);
+        assertAll(
+                () -> assertThat(error).isInstanceOf(ObjectDamagedException.class),
+                () -> assertThat(access).isEqualTo(ArchiveAccess.HEALTHY));
+    }
+
+    @Test
+    void reportsNoDamageIfOnlyMuchSmallerObjectsAreReadable() throws IOException {
+        failReads(key -> !key.matches("logs/0|test/nodes/\\d"));
         store.putObject("logs/1", new byte[8000]);
 
         assertThatThrownBy(() -> store.readObject("logs/1")).isExactlyInstanceOf(IOException.class);

@@ -2,16 +2,21 @@ package io.sagaledger.server.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.archive.EncryptedObjectStore;
+import io.sagaledger.archive.ForwardingObjectStore;
 import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -29,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Uploads the scripted logs of two shards, and checks which cut a restore selects. */
 class ShardUploaderTest {
@@ -137,6 +145,54 @@ class ShardUploaderTest {
         store.putObject(key, new byte[100]);
 
         assertThatThrownBy(this::readLogIndexes).hasMessageContaining(key + " is damaged");
+    }
+
+    @Test
+    @ExpectedToFail(value = "F201", withExceptions = MultipleFailuresError.class)
+    void readsTheLogIfAnAbandonedUploadTakesEffectAfterAKeyRotation() throws IOException {
+        String oldLines = KeyRing.generateKeyLine() + "\n" + KeyRing.NO_ENCRYPTION;
+        String newLine = KeyRing.generateKeyLine();
+        Path keyFile = Files.writeString(directory.resolve("keys"), oldLines);
+        ObjectStore rawStore = store;
+        Map<String, byte[]> abandonedUploads = new HashMap<>();
+        var encrypted = new EncryptedObjectStore(abandonFirstUpload(rawStore, abandonedUploads), keyFile);
+        store = encrypted;
+        replaceUploaders("source");
+        assertThatThrownBy(() -> uploadCut(1)).isInstanceOf(SocketTimeoutException.class);
+        uploadShards();
+        Instant time = uploadCut(2);
+
+        Files.writeString(keyFile, newLine + "\n" + oldLines);
+        for (ObjectStore.ObjectSummary object : encrypted.listObjects("")) {
+            encrypted.reencryptObject(object);
+        }
+        Files.writeString(keyFile, newLine);
+        List<Long> expectedIndexes = readLogIndexes();
+        for (Map.Entry<String, byte[]> upload : abandonedUploads.entrySet()) {
+            rawStore.putObject(upload.getKey(), upload.getValue());
+        }
+
+        // The command `archive status` prints this time, and `restore` reads the whole log.
+        assertThat(ArchivedCut.findCut(store, null, null).readTime()).isEqualTo(time);
+        List<Long> indexes = new ArrayList<>();
+        Throwable error = catchThrowable(() -> indexes.addAll(readLogIndexes()));
+        assertAll(() -> assertThat(error).isNull(), () -> assertThat(indexes).isEqualTo(expectedIndexes));
+    }
+
+    /** Returns a store whose first upload times out, and is added to {@code abandonedUploads} instead of {@code target}. */
+    private static ObjectStore abandonFirstUpload(ObjectStore target, Map<String, byte[]> abandonedUploads) {
+        return new ForwardingObjectStore(target) {
+            @Override
+            public void putObject(String key, long size, Content content) throws IOException {
+                if (abandonedUploads.isEmpty()) {
+                    try (InputStream input = content.openStream()) {
+                        abandonedUploads.put(key, input.readAllBytes());
+                    }
+                    throw new SocketTimeoutException("the upload of key=%s has timed out".formatted(key));
+                }
+                target.putObject(key, size, content);
+            }
+        };
     }
 
     private List<Long> readLogIndexes() throws IOException {
