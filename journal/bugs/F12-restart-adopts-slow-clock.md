@@ -30,6 +30,7 @@ ends as soon as a fourth site returns or the clock is corrected.
 
 Storing each wall clock's measured error does not decide it either. A stored error of −E with the samples T − E, T and T also results if that clock was corrected during a shorter outage, and two others became fast by E. Equal errors are
 no coincidence, because a hardware clock in local time is off by whole hours. It would also miss the usual case, a clock that the reboot itself sets back.
+A model acting as an independent reviewer checked this argument against the code.
 
 ## Tests
 

@@ -41,3 +41,6 @@ Three clocks show only their differences, so each case below has a twin with the
 | The owner's clock and another run ahead | Early, at the lower of their rates | The third clock runs slow |
 
 `ClusterClockTest` has an expected failure for each row.
+
+A model acting as an independent reviewer checked this argument against the code, and found that it holds for a faulty oscillator, but not for a slew. Linux does not slew `CLOCK_MONOTONIC_RAW`, so a node
+that read it could measure its own slew, and tell each row from its twin. That has not been tried.

@@ -31,6 +31,7 @@ Take two runs in which site A is away, the source S of site B is down, its desti
 
 The destination, C, D and E can have the same bytes in both runs. A rule that resumes in the first therefore resumes in the second, and one rolled-back machine loses an acknowledged write,
 which the guarantees exclude. This is the argument of [K19](K19-reboots-without-two-sites.md), with S as the second absent site.
+A model acting as an independent reviewer checked this argument against the code.
 
 Start the source, or the absent site's node, with an empty disk if its own is gone; see [the runbook](../../docs/runbook.md#a-recovery-is-blocked). Nothing is lost. A `witness_directory` on a disk prevents the wait.
 

@@ -19,13 +19,16 @@ On a real cluster with heaps of 320 MiB, nine floods in turn got 366,975, 214,54
 
 Cost: two more counters per participant and shard, in the checkpoints too. On an undersized heap, a bank's bulk creation of accounts is refused earlier. On a nearly full disk, the largest bank stays refused instead of getting half of the rest every two hours.
 
-## What cannot be fixed by a default
+## What remains
 
 | Case | Why | Way around |
 |---|---|---|
 | A bank creates the id that another is about to use. | Its request equals that of a bank whose ids are interleaved with the other's, which 0.3.0 allows. No rule can refuse one and admit the other, and one id cannot name two accounts, because payers name their payees by id. | Id ranges, or random ids |
 | Nine banks flood accounts in turn, each for a day. | Each then looks like a growing bank. Accounts are never deleted, and the sizing rule lets the first bank have half of the heap, so the shares of the later ones must shrink. The fix only turns seconds into hours per flood. | Quotas, and the heap alerts |
 | One bank floods the disk for a week. | History is kept for ever by default, and the flood then equals the largest bank's ordinary load, which fills any disk too. A longer window would only postpone it. | Retention or an archive, and the disk alerts |
+
+A model acting as an independent reviewer checked these arguments against the code. The first holds. The other two show only that a flood looks like a large bank, and overlook a reserve:
+the last few percent of the heap and the disk could be kept for participants that use less than an equal part of it. Large banks would be refused that much earlier. That has not been tried.
 
 Floods of holds still halve the free heap at once. No limit on their growth was tried, because the operator can release them.
 

@@ -40,6 +40,7 @@ No rule can report exactly these writes. Take two runs in which A leads, appends
 
 All five sites have the same bytes in both runs, and only the second has committed the entry. So B to E cannot avoid the loss unless they also wait for A in the first run, and the
 guarantees promise that they resume there. For the same reason, A reports the entry in both runs or in neither.
+A model acting as an independent reviewer checked this argument against the code.
 
 It now does so in both. Before a replica joins a generation that lacks its tail, it writes those entries to an `abandoned-tail-` file, and logs their times. `sagaledger_abandoned_tails` raises
 a warning until the operator, who knows whether machines were restored, deletes the file. The replica is not rebuilt, and accepts no entry of the generation until the file is durable.
