@@ -53,3 +53,8 @@ It is now split into 16 parts, because each step takes seconds. The parts count 
 
 A model acting as an independent tester refused one line every 2 s at an endpoint that also answers 429 above 10 to 50 posts per second, and 11 to 64% of the valid payments expired. A part that got 429 returned to the queue, where it rejoined the refused line.
 It now stays a part, and the parts are then posted one at a time, with the backoff and before other calls. `EndpointQueueTest.deliversValidCallsInTimeBesideRefusedOnesToAnEndpointThatLimitsItsRate` shows it at 10 posts per second.
+
+## What remains
+
+Isolating a refused line takes several posts, and it is then repeated until its deadline. An endpoint that accepts few posts can lack the capacity for that. At 10 posts per second, 67 of 1,125 valid payments still expired on a real cluster, against 123 before; at 50 none did.
+`EndpointQueueTest.deliversValidCallsInTimeBesideRefusedOnesToAnEndpointWithAVeryLowRate` is expected to fail.

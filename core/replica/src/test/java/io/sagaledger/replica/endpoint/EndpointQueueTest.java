@@ -1,6 +1,7 @@
 package io.sagaledger.replica.endpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.HostEnvironment;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class EndpointQueueTest {
     private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
@@ -240,6 +243,20 @@ class EndpointQueueTest {
     @ParameterizedTest
     @CsvSource({"20,1", "50,1", "10,10", "20,5"})
     void deliversValidCallsInTimeBesideRefusedOnesToAnEndpointThatLimitsItsRate(int postsPerSecond, int burstCount) {
+        assertThat(listLateCalls(postsPerSecond, burstCount)).isEmpty();
+    }
+
+    /** The endpoint's rate would suffice for the valid calls, and for one post of each refused call. */
+    @Test
+    @ExpectedToFail(value = "F13", withExceptions = MultipleFailuresError.class)
+    void deliversValidCallsInTimeBesideRefusedOnesToAnEndpointWithAVeryLowRate() {
+        List<Integer> lateCalls = listLateCalls(4, 4);
+
+        assertAll(() -> assertThat(lateCalls).isEmpty());
+    }
+
+    /** Returns the arrival times of the first valid calls that have waited for 9 s. */
+    private List<Integer> listLateCalls(int postsPerSecond, int burstCount) {
         var undeliveredMillis = new TreeSet<Integer>();
         double tokenCount = burstCount;
         for (int millis = 0; millis < 45_000; millis++) {
@@ -267,10 +284,12 @@ class EndpointQueueTest {
             }
             posts.clear();
 
-            assertThat(undeliveredMillis.headSet(millis - 9_000))
-                    .as("arrival times of the calls that are undelivered at millis=%d", millis)
-                    .isEmpty();
+            List<Integer> lateCalls = List.copyOf(undeliveredMillis.headSet(millis - 9_000));
+            if (!lateCalls.isEmpty()) {
+                return lateCalls;
+            }
         }
+        return List.of();
     }
 
     private static List<Integer> listNumbers(Post post) {
