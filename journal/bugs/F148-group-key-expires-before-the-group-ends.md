@@ -13,7 +13,10 @@ Only the first leg's record has the key, and it expired `key_hours` after that l
 ## Fix and cost
 
 A lookup that finds no unexpired transfer also accepts the first leg of a group that is open, or whose record is younger than `key_hours`. The owner decides that before it logs a write, so the fix needs no feature level.
-It costs one map entry for each open group. The first leg must still be in the history.
+It costs one map entry for each open group.
+
+Another such tester showed that an outage longer than `history_days` deleted the first leg, and 20 of 138 retries paid again. The history now keeps everything since the start of the oldest open group.
+From level 4 a shard also stores the longest duration of its groups that took over a minute, and keeps that much more history until their keys expire. Below level 4 the first leg can still be deleted once its group has ended.
 
 ## Test
 

@@ -317,7 +317,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public long getHistoryCutoffMillis() {
-        return state.getRetention().getHistoryCutoffMillis(context.getTimeMillis());
+        return Math.min(
+                state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()),
+                state.groups.findFirstKeyedMillis(getKeyCutoffMillis()));
     }
 
     @Override

@@ -228,6 +228,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a shard stores how long its slowest recent group took, so that the history keeps that group's first leg. */
+    public boolean retainsFirstLegs() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether a participant's share of a nearly full heap or disk also depends on how much it has recently added. */
     public boolean limitsRecentGrowth() {
         return isAtLeast(LEVEL_4);

@@ -27,11 +27,18 @@ public final class GroupTable {
     /** Rounds up the row of the saga of a leg. */
     private static final int SAGA_BYTES = 256;
 
+    /** Only an outage keeps a group open for this long. */
+    private static final long MIN_LONG_DURATION_MILLIS = 60_000;
+
     private final MachineContext context;
     private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
     private final Map<Long, TransferId> groupIdsByKeyHash = new HashMap<>();
     private PSortedMap<Long, Branch> branchesByNumber = TreePMap.empty();
     private final AccountGroupIndex undecidedBranches = new AccountGroupIndex();
+    /** The longest duration among the long groups whose keys may be unexpired, and the last end among them. */
+    private long longestDurationMillis;
+
+    private long longGroupEndMillis;
     private final AccountGroupIndex committedBranches = new AccountGroupIndex();
     private final Set<Long> committedSequences = new TreeSet<>();
     private final Set<Long> committedGroupNumbers = new TreeSet<>();
@@ -116,6 +123,26 @@ public final class GroupTable {
         groupIdsByKeyHash.remove(group.id().keyHash(), group.id());
         committedSequences.remove(group.id().sequence());
         countGroup(group, -1);
+    }
+
+    /** Records that {@code group} ends now, for {@link #findFirstKeyedMillis}. */
+    public void recordDuration(OpenGroup group, long keyCutoffMillis) {
+        long durationMillis = context.getTimeMillis() - group.startMillis();
+        if (context.getRules().retainsFirstLegs() && durationMillis >= MIN_LONG_DURATION_MILLIS) {
+            longestDurationMillis =
+                    Math.max(durationMillis, longGroupEndMillis >= keyCutoffMillis ? longestDurationMillis : 0);
+            longGroupEndMillis = context.getTimeMillis();
+        }
+    }
+
+    /** Returns a time that is not after the start of any open group, or of a long one with an unexpired key. Only its first leg has that key. */
+    public long findFirstKeyedMillis(long keyCutoffMillis) {
+        long openMillis = groupsBySequence.isEmpty()
+                ? Long.MAX_VALUE
+                : groupsBySequence.firstEntry().getValue().startMillis();
+        return longestDurationMillis > 0 && longGroupEndMillis >= keyCutoffMillis
+                ? Math.min(openMillis, keyCutoffMillis - longestDurationMillis)
+                : openMillis;
     }
 
     private void countGroup(OpenGroup group, int sign) {
@@ -203,12 +230,19 @@ public final class GroupTable {
         List<OpenGroup> groups = listGroups();
         Collection<Branch> branches = branchesByNumber.values();
         boolean stored = context.getRules().hasTransferGroups();
+        boolean storesDuration = context.getRules().retainsFirstLegs();
+        long durationMillis = longestDurationMillis;
+        long endMillis = longGroupEndMillis;
         return chunks -> {
             if (stored) {
                 chunks.beginItem().writeVarLong(groups.size());
                 groups.forEach(group -> group.writeTo(chunks.beginItem()));
                 chunks.beginItem().writeVarLong(branches.size());
                 branches.forEach(branch -> branch.writeTo(chunks.beginItem()));
+            }
+            if (storesDuration) {
+                chunks.beginItem().writeVarLong(durationMillis);
+                chunks.beginItem().writeVarLong(endMillis);
             }
         };
     }
@@ -222,6 +256,10 @@ public final class GroupTable {
         }
         for (int remainingCount = chunks.beginItem().readVarInt(); remainingCount > 0; remainingCount--) {
             putBranch(Branch.readFrom(chunks.beginItem()));
+        }
+        if (context.getRules().retainsFirstLegs()) {
+            longestDurationMillis = chunks.beginItem().readVarLong();
+            longGroupEndMillis = chunks.beginItem().readVarLong();
         }
     }
 }

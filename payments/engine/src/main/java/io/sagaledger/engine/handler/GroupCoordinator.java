@@ -213,6 +213,7 @@ final class GroupCoordinator {
         }
         history.appendGroup(new GroupRecord(status, group.isCommitted(), context.getTimeMillis()));
         state.groups.removeGroup(group);
+        state.groups.recordDuration(group, state.getKeyCutoffMillis());
         OpenGroup.listShards(group.legs(), context.getSharding())
                 .forEach(shard -> state.groupOutbox.sendMessage(shard, new GroupMessage.CloseBranch(group.id())));
         notifyWaiters(status);
