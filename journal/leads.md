@@ -7,6 +7,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 - Repeated credits wait on the heap. A reconciliation of more than 5,000 lost legs is untested.
 - A payer's bank cannot tell whether a leg in `missing_legs` needs a retry or a new transfer, because only the payee's bank sees a missing debit.
 - A generation that 0.3.0 starts counts as forced half of the time, because 0.3.0 records that nowhere. It can cause a needless wait or set-aside.
+- A full backup is refused "after a forced recovery" whenever a channel is suspended, which also follows ordinary reboots.
+- A source of a move whose API does not answer at the last poll of `force-recovery` counts as absent. `POST /v1/cluster/moves` accepts a move back to a dead source.
 - A slice that replaces a log's tail with entries of a lower term, and ends before the generation's first entry, is not checked until that entry commits.
 - Nodes exchange the operator tokens with the highest version. If a lost generation's clocks were ahead, its tokens could spread to the gateways; shards still refuse them.
 - With a revoked token and no quorum, `force-recovery` reports only "no response".
@@ -30,6 +32,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 ## API and clients
 
 - A group of 100 legs whose metadata needs escapes can exceed the 16 KiB of a batch line, which the Java client always uses.
+- The example endpoint uses only the first address of a host name.
 - At `max_connections`, a running connection is closed if the largest caller's 256 oldest are busy. `ReadPacer` counts TLS handshakes as read time.
 - With four clusters on five cores, two refused approval lines per second expired 6 to 14% of the valid payments; with two clusters none. The tester's endpoint was not ruled out.
 - `GET /v1/losses` takes 5 to 7 s on 60 idle shards.
@@ -50,6 +53,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
+- The consensus module's tests always store announcements, so only the simulator covers the recovery below level 4.
 - CI does not run `ReleasedBinariesTest`.
 - [Six tests](bugs/T5-unstable-tests.md) have failed without a proven cause.
 - Unexplained, each seen once: 1,003 answers of 504 in a flood on a cold cluster, and a `cluster status` that did not end within 60 s.

@@ -118,6 +118,40 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F141: A second forced recovery commits an undecided retry of a group](F141-adopted-leg-commits-retry.md)
 - [F142: An aborted group is committed after a forced recovery](F142-aborted-group-is-committed.md)
 - [F143: A reset of the channels discards the abort request of a freeze or suspension](F143-reset-discards-abort-request.md)
+- [F146: `force-recovery` reports success for a request that lapses](F146-force-recovery-reports-a-lapsed-request.md)
+- [F147: `force-recovery` omits its report if it loses its own token](F147-lost-token-hides-the-report-of-lost-controls.md)
+- [F148: A group's key expires before the group has ended](F148-group-key-expires-before-the-group-ends.md)
+- [F149: A retry during a reconciliation pays a declined leg, or reports a paid leg as compensated](F149-retry-during-reconciliation.md)
+- [F150: The retry of a partly paid group commits after its deadline](F150-retry-commits-after-its-deadline.md)
+- [F151: A forced recovery omits the replica that the source of a move retains](F151-forced-recovery-omits-source-of-move.md)
+- [F152: A redirected move deletes the site's only replica](F152-redirected-move-deletes-source.md)
+- [F153: A node that was replaced and has rebooted does not count as a lost disk](F153-rebooted-replaced-node-counts-as-current.md)
+- [F154: `move-shard` and `rebalance` wait for a dead destination for ever](F154-move-commands-wait-for-dead-destination.md)
+- [F156: One bank's flood of reads gets another bank's freezes refused](F156-read-flood-refuses-freezes.md)
+- [F166: SIGTERM dropped a request that waited for more than 30 s](F166-sigterm-drops-waiting-request.md)
+- [F167: A damaged segment that was replaced blocked the key rotation](F167-replaced-segment-blocks-key-rotation.md)
+- [F180: Two concurrent cancellations started a fallback](F180-concurrent-cancel-starts-fallback.md)
+- [F181: A TLS handshake failure after the request counted as "not sent"](F181-handshake-failure-counts-as-unsent.md)
+- [F182: A query that was not percent-encoded UTF-8 named another key](F182-query-is-not-decoded-as-utf8.md)
+- [F183: A long blank line of a batch got an index](F183-long-blank-line-gets-index.md)
+- [F184: Valid RFC 3339 times were refused](F184-valid-times-are-refused.md)
+- [F185: A response header above 8 KiB expired the payment](F185-large-response-header-expires-payment.md)
+- [F186: The command line refused some values and dropped repeated metadata](F186-command-line-misreads-values.md)
+- [F187: The example endpoint gave up a late verdict after two seconds](F187-example-endpoint-gives-up-verdict.md)
+- [F188: The HAProxy configuration refused a read of 1,000 long ids](F188-haproxy-refuses-long-id-list.md)
+- [F191: A node within its state limit runs out of heap when it installs a snapshot](F191-snapshot-exhausts-heap.md)
+- [F192: A replica copies history pages of an abandoned generation](F192-history-of-abandoned-generation-is-copied.md)
+- [F193: A range inside `history_days` is reported as truncated on an idle, archived shard](F193-false-truncation-on-archived-shard.md)
+- [F194: After a failover, a reused key gets 504 instead of 422](F194-failover-hides-reused-key.md)
+- [F200: An unreadable backup object got no new base](F200-unreadable-log-object-gets-no-base.md)
+- [F201: An upload that outlasted a key rotation kept the old key](F201-late-upload-keeps-removed-key.md)
+- [F202: An unreadable segment was not uploaded again](F202-unreadable-segment-stops-releases.md)
+- [F203: A node with an old key overwrote the copy of a catalog](F203-old-key-overwrites-catalog-copy.md)
+- [F204: A full backup could precede the reconciliation](F204-full-backup-before-reconciliation.md)
+- [F205: `restore` pinned history in an empty mount point](F205-pin-in-empty-mount-point.md)
+- [F206: An outage counted as a loss after an archive was retired](F206-outage-counted-as-loss.md)
+- [F210: `force-recovery` empties a shard whose move was not reverted](F210-forced-recovery-overtakes-revert.md)
+- [F211: The move commands misreport dead nodes](F211-move-commands-misreport-dead-nodes.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
@@ -156,3 +190,4 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [T3: The relaxed freeze rule, and no check of retention](T3-relaxed-and-missing-checks.md)
 - [T4: Tests that CI skips](T4-tests-that-ci-skips.md)
 - [T5: Tests that failed only sometimes](T5-unstable-tests.md)
+- [T6: Unexplained results of benchmarks and commands](T6-unexplained-benchmark-results.md)
