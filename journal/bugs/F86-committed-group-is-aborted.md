@@ -39,14 +39,28 @@ It costs two messages for each such group and payer's shard, and two lists in th
 
 `CommittedGroupRecoveryTest` has the single cases. `RandomGroupRecoveryTest` rolls each shard back to a random step and resumes the channels in a random order. Without these rules 38 of its 300 seeds fail, and with them none of 5,000 did.
 
+## Third attempt
+
+A model acting as an independent reviewer showed that a committed leg which had lost its vote was refused for a restriction that followed the commit. Level 4 has two more rules.
+
+| Rule | Why it is safe |
+|---|---|
+| The coordinator of a committed group repeats the opening as `OpenCommittedBranch`. A leg that starts from it ignores a freeze or suspension of its payer, holds its funds, and waits for the decision. | The commit proves the approvals and the payee's resolution. The check of the funds remains. |
+| A leg that may have voted does not end when its payee is closed or suspended. It sends an `AbortRequest`, and ends by the decision. | The leg does not vote, so only an earlier commit pays it. |
+
+It costs one message type. A confirmed freeze can be followed by the debit of a group that was committed before it. Under the second rule an aborted leg has the reason `group_failed`, and its group has the payee's reason. That includes new groups with a deadline at most 85 s after the recovery.
+If a reset of the channels discards that request, the group expires at its deadline instead.
+
+In `CommittedGroupRecoveryTest`, `paysARestartedLegWhosePayerWasFrozenAfterTheCommit`, `paysARestartedLegWhosePayeeWasClosedAfterTheCommit`, `paysARestartedLegToAClosedPayeeAfterTheCoordinatorHasLostTheCommit` and `paysAClosedPayeeOfALegThatLostItsVoteOnlyIfItsGroupIsCommitted` show it. It was not reproduced on real processes.
+
 ## What remains
 
-**A leg that lost its vote is refused for a reason other than its deadline.** If its reservation is lost and its payer can no longer pay, no order of events pays it without an overdraft or a breach of the payer's controls.
-The other refusals are a bank that declines what it had approved, a payee that is closed or suspended since, and a shard without capacity. They apply only when the leg starts again or before its deadline, and until its shard has learned the commit.
-They were left in force, because ignoring one pays a leg after its bank's decline or a confirmed restriction, or exceeds the shard's memory plan.
+**A leg that lost its vote is refused for another reason.** If its reservation is lost and its payer lacks the funds, no order of events pays it without an overdraft (`doesNotOverdrawThePayerOfARestartedLeg`).
+The other refusals are a choice, and apply until the leg's shard has learned the commit:
 
-Only the lack of funds cannot be fixed; the other refusals are a choice. A closed payee has no such reason, because a committed leg is credited to one anyway. The coordinator knows the commit when it opens the branch again, but `OpenBranch` does not
-carry it, so the leg is refused before the repeated decision. A fix would start such a leg at its credit, and was not built. `paysARestartedLegWhosePayerWasFrozenAfterTheCommit` and `paysARestartedLegWhosePayeeWasClosedAfterTheCommit` are expected to fail.
+- A leg that starts again is refused for a closed payer, a limit that it now exceeds, or a shard without capacity.
+- If the coordinator has lost the commit too, such a leg is also refused for a frozen or suspended payer.
+- A bank declines what it had approved.
 
 **The only trace of the commit is the credit of a wholly lost leg, and the coordinator has an earlier generation.** The group can then be the retry of one that this generation lost, and the credit that of the first attempt
 ([F141](F141-adopted-leg-commits-retry.md)). The coordinator never knew that attempt. The payer's shard has lost the leg's record, and a credit has its leg's key hash, which both attempts share, but no group id.

@@ -7,11 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
@@ -150,7 +155,6 @@ class CommittedGroupRecoveryTest {
 
     /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
         Runnable payerRollback = cluster.prepareRollback(1);
         TransferId id = fixture.startGroup("key", LEGS);
@@ -169,7 +173,6 @@ class CommittedGroupRecoveryTest {
 
     /** A committed leg is credited to a closed payee, but its restart precedes the repeated decision. */
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysARestartedLegWhosePayeeWasClosedAfterTheCommit() {
         Runnable payerRollback = cluster.prepareRollback(1);
         TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10);
@@ -184,6 +187,99 @@ class CommittedGroupRecoveryTest {
         fixture.assertNothingOpen();
         List<Long> balances = fixture.listBalances(PAYEES);
         assertAll(() -> assertThat(balances).containsExactly(20L, 10L, 0L));
+    }
+
+    /** The payee's shard answers the repeated resolution before shard 1 has learned the decision. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysAClosedPayeeOfALegThatLostItsVoteOnlyIfItsGroupIsCommitted(boolean committed) {
+        // The leg is not overdue after the recovery.
+        var request = new CreateTransferGroup(
+                "key", fixture.createRequest("key", LEGS).legs(), 100_000, null, Metadata.EMPTY);
+        TransferId id = ((Response.Transfer) cluster.submitRequest(request))
+                .attributes()
+                .group()
+                .groupId();
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        if (committed) {
+            fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+        }
+        cluster.submitRequest(new UpdateAccount(PAYEES[2], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+
+        fixture.forceRecovery(1, payerRollback);
+        // The second reset repeats the refused request.
+        for (int resetCount = 0; resetCount < 2; resetCount++) {
+            fixture.resumeChannels(1, 2);
+            fixture.deliverMessagesBetween(1, 2);
+        }
+        fixture.resumeChannels(0, 1);
+
+        if (committed) {
+            assertAllLegsPaid(id);
+        } else {
+            // The reset has discarded the abort request, so the group ends at its deadline.
+            cluster.deliverAllMessages();
+            cluster.advanceTime(DOWNTIME_MILLIS);
+            cluster.expireSagas();
+            assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPENSATED);
+            fixture.assertNothingOpen();
+            assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+            assertThat(fixture.listBalances(PAYERS)).containsOnly(1_000L);
+        }
+    }
+
+    @Test
+    void paysARestartedLegToAClosedPayeeAfterTheCoordinatorHasLostTheCommit() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[2], 20, PAYERS[1], PAYEES[1], 10);
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        fixture.awaitOutcome(id);
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.forceRecovery(1, payerRollback);
+        cluster.submitRequest(new UpdateAccount(PAYEES[1], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+
+        fixture.resumeChannels(0, 1);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(0, 2);
+        fixture.resumeChannels(1, 2);
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 10L, 20L);
+    }
+
+    @Test
+    void refusesARestartedLegOfAnUndecidedGroupWhosePayerIsFrozen() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPENSATED);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+    }
+
+    @Test
+    void doesNotOverdrawThePayerOfARestartedLeg() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        assertThat(fixture.awaitOutcome(id).reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 5L, 1_000L);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 0L);
     }
 
     /** The retry's first leg completes from its surviving credit, and the second one starts after the deadline. */

@@ -199,6 +199,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a committed leg that has lost its vote is paid despite a later freeze, suspension or closure of its payee. */
+    public boolean paysRestrictedCommittedLegs() {
+        return isAtLeast(LEVEL_4);
+    }
+
     // Identifiers
 
     /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */

@@ -53,8 +53,13 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
 
     /** Asks the coordinator of the overdue {@code leg} to abort its group. */
     public void requestExpiry(TransferRecord leg) {
+        requestAbort(leg, Reason.EXPIRED);
+    }
+
+    /** Asks the coordinator of {@code leg} to abort its group with {@code reason}. A committed group ignores the request. */
+    public void requestAbort(TransferRecord leg, Reason reason) {
         GroupMembership group = getMembership(leg);
-        outbox.sendToCoordinator(new GroupMessage.AbortRequest(group.groupId(), group.legIndex(), Reason.EXPIRED));
+        outbox.sendToCoordinator(new GroupMessage.AbortRequest(group.groupId(), group.legIndex(), reason));
     }
 
     /** Does nothing in a leg's first commit, after which its branch is stored and reported whole. */

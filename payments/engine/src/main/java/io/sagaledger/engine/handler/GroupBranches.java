@@ -43,7 +43,7 @@ final class GroupBranches {
     }
 
     /** Returns the group's first leg after its first steps, or null if the branch does not start that. */
-    Response.@Nullable Transfer openBranch(GroupMessage.OpenBranch request) {
+    Response.@Nullable Transfer openBranch(GroupMessage.OpenBranch request, boolean committed) {
         Branch existing = state.groups.findBranch(request.groupId());
         if (existing != null) {
             unconfirmedLegs.confirmBranch(existing);
@@ -70,7 +70,7 @@ final class GroupBranches {
                 continue;
             }
             Saga saga = starter.createLeg(leg, details, request.deadlineMillis());
-            TransferId creditId = starter.runLeg(saga, refusal);
+            TransferId creditId = starter.runLeg(saga, refusal, committed);
             if (creditId != null) {
                 // The group lists the leg as missing, until a later retry debits it under this id.
                 sides.add(new Branch.Side(

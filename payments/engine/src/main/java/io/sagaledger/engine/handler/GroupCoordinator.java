@@ -71,7 +71,9 @@ final class GroupCoordinator {
     }
 
     private void openBranch(OpenGroup group, int shard) {
-        state.groupOutbox.sendMessage(shard, describeBranch(group, shard));
+        GroupMessage.OpenBranch request = describeBranch(group, shard);
+        boolean reportsCommit = group.isCommitted() && context.getRules().paysRestrictedCommittedLegs();
+        state.groupOutbox.sendMessage(shard, reportsCommit ? new GroupMessage.OpenCommittedBranch(request) : request);
     }
 
     GroupMessage.OpenBranch describeBranch(OpenGroup group, int shard) {

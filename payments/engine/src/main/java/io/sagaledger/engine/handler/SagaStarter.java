@@ -10,6 +10,7 @@ import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.CheckPayerStep;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.Loss;
@@ -27,6 +28,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
@@ -163,9 +165,11 @@ final class SagaStarter {
      * Runs the new {@code leg}, or only records it as compensated with {@code refusal}. A leg whose credit has survived is past its commit, so it
      * completes regardless of its group. If its payer cannot pay or the operator is booking its loss, this has no effect and returns the id of that
      * credit. Otherwise it returns null.
+     *
+     * @param committed whether the group is committed, which proves that the leg was approved and its payee resolved
      */
     @Nullable
-    TransferId runLeg(Saga leg, @Nullable Reason refusal) {
+    TransferId runLeg(Saga leg, @Nullable Reason refusal, boolean committed) {
         boolean mayRepeatDebit =
                 !state.losses.isEmpty() && state.context.getRules().completesMissingDebits() && hasOriginalPayer(leg);
         Loss loss = mayRepeatDebit ? LostDebits.findOpenLoss(leg, state) : null;
@@ -186,6 +190,8 @@ final class SagaStarter {
         Reason reason = refusal != null ? refusal : findLegRefusal(leg);
         if (reason != null) {
             engine.continueSaga(leg, StepResult.ofCheck(reason));
+        } else if (committed && !leg.getState().isTerminal()) {
+            engine.startWithCheck(leg, CheckPayerStep::checkCommittedLeg, Step.Name.COMMIT);
         } else if (!leg.getState().isTerminal()) {
             engine.runSaga(leg);
         }

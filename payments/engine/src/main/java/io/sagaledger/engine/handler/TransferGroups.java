@@ -72,7 +72,8 @@ public final class TransferGroups {
             return refusal;
         }
         OpenGroup group = coordinator.createGroup(request, keys.getStoredKey(request), participantId);
-        Response.Transfer firstLeg = branches.openBranch(coordinator.describeBranch(group, state.context.getShard()));
+        Response.Transfer firstLeg =
+                branches.openBranch(coordinator.describeBranch(group, state.context.getShard()), false);
 
         applyLocalMessages();
         coordinator.openRemoteBranches(group.id());
@@ -100,7 +101,9 @@ public final class TransferGroups {
             return;
         }
         switch (message) {
-            case GroupMessage.OpenBranch request -> branches.openBranch(request);
+            case GroupMessage.OpenBranch request -> branches.openBranch(request, false);
+            case GroupMessage.OpenCommittedBranch(GroupMessage.OpenBranch request) ->
+                branches.openBranch(request, true);
             case GroupMessage.BranchReport report -> coordinator.applyReport(sourceShard, report);
             case GroupMessage.AbortRequest request -> coordinator.applyAbortRequest(request);
             case GroupMessage.Decision decision -> branches.applyDecision(decision);

@@ -23,6 +23,7 @@ public sealed interface GroupMessage extends Message.ForGroup {
     int CLOSE_BRANCH = 44;
     int RECONCILIATION_QUERY = 45;
     int RECONCILIATION_REPLY = 46;
+    int OPEN_COMMITTED_BRANCH = 47;
 
     TransferId groupId();
 
@@ -41,6 +42,14 @@ public sealed interface GroupMessage extends Message.ForGroup {
             @Nullable Reason abortReason,
             List<GroupLeg> legs)
             implements GroupMessage {}
+
+    /** From level 4, repeats {@code request} for a committed group. A lost leg starts at its vote, and the {@link Decision} follows. */
+    record OpenCommittedBranch(OpenBranch request) implements GroupMessage {
+        @Override
+        public TransferId groupId() {
+            return request.groupId();
+        }
+    }
 
     /** Tells the coordinator that the branch is open, and the present status of some legs that it pays. */
     record BranchReport(TransferId groupId, List<LegStatus> legs) implements GroupMessage {}
@@ -116,6 +125,10 @@ public sealed interface GroupMessage extends Message.ForGroup {
                 writer.writeNullableCode(open.abortReason);
                 writer.writeList(open.legs, GroupLeg::writeTo);
             }
+            case OpenCommittedBranch(OpenBranch request) -> {
+                writer.writeByte(OPEN_COMMITTED_BRANCH);
+                request.writeTo(writer);
+            }
             case BranchReport report -> {
                 writeHeader(BRANCH_REPORT, writer);
                 writer.writeList(report.legs, LegStatus::writeTo);
@@ -156,6 +169,12 @@ public sealed interface GroupMessage extends Message.ForGroup {
                         reader.readBytes(),
                         reader.readNullableCode(Reason.CODES),
                         reader.readList(GroupLeg::readFrom));
+            case OPEN_COMMITTED_BRANCH -> {
+                if (!(readBody(reader.readByte(), reader) instanceof OpenBranch request)) {
+                    throw new MalformedDataException("message with tag=" + typeCode + " contains no OpenBranch");
+                }
+                yield new OpenCommittedBranch(request);
+            }
             case BRANCH_REPORT -> new BranchReport(TransferId.readFrom(reader), reader.readList(LegStatus::readFrom));
             case ABORT_REQUEST ->
                 new AbortRequest(TransferId.readFrom(reader), reader.readVarInt(), reader.readCode(Reason.CODES));

@@ -23,6 +23,9 @@ public record DeferredMessages(MachineState state) {
     }
 
     private boolean needsFindings(GroupMessage message) {
+        if (message instanceof GroupMessage.OpenCommittedBranch(GroupMessage.OpenBranch request)) {
+            return needsFindings(request);
+        }
         Branch branch = state.groups.findBranch(message.groupId());
         if (branch != null) {
             return message instanceof GroupMessage.ReconciliationQuery
@@ -49,9 +52,12 @@ public record DeferredMessages(MachineState state) {
                     new GroupMessage.Decision(messages.getFirst().groupId(), null));
             for (GroupMessage message : messages) {
                 removed.add(
-                        committed && message instanceof GroupMessage.OpenBranch request
-                                ? extendDeadline(request)
-                                : message);
+                        switch (message) {
+                            case GroupMessage.OpenBranch request when committed -> extendDeadline(request);
+                            case GroupMessage.OpenCommittedBranch(GroupMessage.OpenBranch request) ->
+                                new GroupMessage.OpenCommittedBranch(extendDeadline(request));
+                            default -> message;
+                        });
             }
         }
         return removed;

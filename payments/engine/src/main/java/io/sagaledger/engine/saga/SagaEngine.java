@@ -174,6 +174,18 @@ public final class SagaEngine {
         return null;
     }
 
+    /** Like {@link #startAtStep}, but {@code check} replaces the first step, and its refusal compensates {@code saga}. */
+    public void startWithCheck(Saga saga, StepAction check, Step.Name name) {
+        if (check.executeStep(saga, stepContext) instanceof StepResult.Refused refusal) {
+            continueSaga(saga, refusal);
+            return;
+        }
+        recordStep(saga);
+        saga.setStepIndex(saga.getStepIndex() + 1);
+        // Only the first step can refuse.
+        var _ = startAtStep(saga, name);
+    }
+
     /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way, unless that resolves the payee of a leg. */
     public void skipToStep(Saga saga, Step.Name name) {
         for (int index = saga.getDefinition().getStepIndex(name);

@@ -6,6 +6,7 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,16 @@ public final class CheckPayerStep {
             Compensation.NONE);
 
     private CheckPayerStep() {}
+
+    /** Checks a committed leg that starts again. A freeze or suspension does not stop a leg after its commit. */
+    public static StepResult checkCommittedLeg(Saga leg, StepContext context) {
+        Reason refusal = findRefusal(leg, context, true);
+        if (refusal == null) {
+            // A payee's endpoint has approved in the lost entries, and expects its notice.
+            leg.markApprovalRequested(ApprovalRole.PAYEE);
+        }
+        return StepResult.ofCheck(refusal);
+    }
 
     static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
         Account payer = context.getAccount(saga.getPayer());

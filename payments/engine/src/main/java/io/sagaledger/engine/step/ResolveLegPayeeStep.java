@@ -7,6 +7,7 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 
@@ -28,6 +29,16 @@ final class ResolveLegPayeeStep extends ResolvePayeeStep {
 
     @Override
     public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
+        Reason refusal = reply.getRefusal();
+        if ((refusal == Reason.PAYEE_CLOSED || refusal == Reason.PAYEE_SUSPENDED)
+                && context.machine().getRules().paysRestrictedCommittedLegs()
+                && context.legs().mayHaveVoted(saga)) {
+            // The restriction can have followed the commit, so the decision ends this step. A reset of the channels
+            // repeats its request.
+            context.legs().requestAbort(saga, refusal);
+            saga.setPendingReplyCount(saga.getPendingReplyCount() + 1);
+            return StepResult.Progress.WAITING;
+        }
         StepResult result = super.applyReply(saga, sourceShard, reply, context);
         return result == StepResult.Progress.DONE ? StepResult.Progress.SKIPPED : result;
     }

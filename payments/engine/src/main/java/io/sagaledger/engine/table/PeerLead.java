@@ -30,6 +30,7 @@ public final class PeerLead {
             case StepRequest request -> request.getSenderMillis();
             case StepReply reply -> reply.getStamp().timeMillis();
             case GroupMessage.OpenBranch request -> request.deadlineMillis();
+            case GroupMessage.OpenCommittedBranch(GroupMessage.OpenBranch request) -> request.deadlineMillis();
             default -> 0;
         };
         long leadMillis = peerMillis - context.getTimeMillis();
