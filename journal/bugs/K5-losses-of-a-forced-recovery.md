@@ -47,7 +47,11 @@ The test is `usesNoReturnedAllowanceBeforeTheRecount`.
 
 One case remains: the control shard has lost the recall too, and the borrower has not reported yet (`usesNoReturnedAllowanceBeforeTheBorrowerHasReconciled` is expected to fail). Take that run, and one without the borrower's deposit. The recalled shard and
 the control shard have the same bytes in both, and only the borrower, which can be any shard, differs. A deposit must be refused in the first run, so it must wait in both until every shard has reported. No fix can keep the cap exact without that wait.
-The wait is needed only on a forced shard whose control shard was forced too. There, one unavailable shard would stop all deposits, which is [F85](F85-unreconciled-peer-delays-timers.md) again, and is worse than an excess that needs a currency near its cap. It was not built.
+The wait is needed only on a forced shard whose control shard was forced too. There, one unavailable shard would stop all deposits, which is [F85](F85-unreconciled-peer-delays-timers.md) again, and is worse than an excess that needs a currency near its cap.
+
+That wait was built and withdrawn. A forced shard queried the control shard before it issued anything. A forced control shard replied only once every shard had answered its own query, and so after the borrower's recount.
+It kept the cap exact in that test, and passed the engine's other tests. It failed `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`, which deposits on a forced shard while another shard is unreachable.
+By the argument above, no exact rule passes that scenario unchanged.
 
 ## A lost credit is listed instead of repeated (fixed)
 
