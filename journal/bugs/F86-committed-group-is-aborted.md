@@ -62,6 +62,8 @@ The other refusals are a choice, and apply until the leg's shard has learned the
 - If the coordinator has lost the commit too, such a leg is also refused for a frozen or suspended payer.
 - A bank declines what it had approved.
 
+`paysARestartedLegWhosePayerWasClosedAfterTheCommit` is expected to fail.
+
 **The only trace of the commit is the credit of a wholly lost leg, and the coordinator has an earlier generation.** The group can then be the retry of one that this generation lost, and the credit that of the first attempt
 ([F141](F141-adopted-leg-commits-retry.md)). The coordinator never knew that attempt. The payer's shard has lost the leg's record, and a credit has its leg's key hash, which both attempts share, but no group id.
 

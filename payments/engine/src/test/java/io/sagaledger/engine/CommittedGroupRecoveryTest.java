@@ -156,12 +156,22 @@ class CommittedGroupRecoveryTest {
     /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */
     @Test
     void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
+        assertAtomicAfterRestrictingThePayer(AccountStatus.FROZEN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysARestartedLegWhosePayerWasClosedAfterTheCommit() {
+        assertAtomicAfterRestrictingThePayer(AccountStatus.CLOSED);
+    }
+
+    private void assertAtomicAfterRestrictingThePayer(AccountStatus status) {
         Runnable payerRollback = cluster.prepareRollback(1);
         TransferId id = fixture.startGroup("key", LEGS);
         fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
 
         fixture.forceRecovery(1, payerRollback);
-        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+        cluster.submitRequest(new UpdateAccount(PAYERS[1], status, null, UpdateAccount.ANY_VERSION));
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(1, 2);
 
