@@ -37,3 +37,17 @@ At 280,000/s, with `--accounts 8000000 --duration-s 30` and the fixes up to F167
 | Bytes written per transfer and replica | 167 (160 to 167) | 165 (160 to 166) |
 
 The first run of each had 1 to 2 cores of CPU steal, and the others none. In that run the fixed build refused 47,735 requests during the warm-up, and 0.3.0 none. No other request failed, and no run had a violation.
+
+## Faults and floods
+
+One run each of 0.3.0 and commit 4374c521, which has the changes to admission, health and congestion control, with `--accounts 8000000 --check-fraction 0.002`. No run had a violation, or a miss outside the flood.
+
+| `bench --workload` | p99, ms | Maximum, ms |
+|---|---|---|
+| `peak --rate 60000 --duration-s 50 --fault 10:kill:s2 --fault 22:restart:s2` | Not comparable: 7.7 and 4.7 cores of steal | |
+| `noisy-neighbor --rate 60000 --duration-s 25`, the other participants | 495 to 477 | 658 to 643 |
+| `storm --rate 72000 --duration-s 42` | 766 to 792 | 1,856 to 1,819 |
+| `zombie --rate 72000 --duration-s 36`, acknowledgements | 794 to 942 | 2,034 to 2,125 |
+| `peak --rate 60000 --duration-s 50 --fault 10:delay=200:s2 --fault 30:heal` | 901 to 1,326 | 2,461 to 4,771 |
+
+The last row's loss is in the first four seconds of the delay. Its likely cause, which was not isolated, is that [K15](bugs/K15-collapse-on-full-links.md)'s fix recognizes a longer route later.
