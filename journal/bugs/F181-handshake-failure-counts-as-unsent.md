@@ -15,3 +15,7 @@ A first attempt told the two handshakes apart by whether the HTTP client had beg
 ## Test
 
 `HandshakeFailureTest`.
+
+## A regression
+
+A model acting as an independent tester showed that a read then exited with 4 after a closed first handshake, because reads are lines of a POST. They fail as `unreachable` again. `HandshakeFailureTest.reportsNoUnknownOutcomeForAReadAfterAClosedHandshake` shows it.

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** One batch line or request body across its attempts. Thread-safe; no code of the caller runs under its lock. */
@@ -149,7 +150,12 @@ final class Operation<T> implements CancellableWork {
                     || !failure.isRetryable()
                     || isRetryTimeoutOver()
                     || (mayHaveApplied && kind == Kind.NON_IDEMPOTENT_WRITE)) {
-                deferredFailure = failure;
+                // A read has no effect, even if the handshake failed after its request.
+                deferredFailure = !kind.isWrite()
+                                && failure.isOutcomeUnknown()
+                                && failure.getCause() instanceof SSLHandshakeException cause
+                        ? SagaledgerException.createNotSent("unreachable", "The TLS handshake failed: " + cause, cause)
+                        : failure;
                 failIfResolved();
                 return;
             }

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.KeyManagerFactory;
@@ -117,6 +118,31 @@ class HandshakeFailureTest {
     }
 
     /** Serves one connection with {@code handler}, and then closes it without a TLS alert. */
+    @Test
+    void reportsNoUnknownOutcomeForAReadAfterAClosedHandshake() throws Exception {
+        try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(new FutureTask<>(() -> {
+                while (true) {
+                    try (Socket socket = server.accept()) {
+                        socket.shutdownOutput();
+                        socket.getInputStream().readAllBytes();
+                    }
+                }
+            }));
+            var config = new ClientConfig(List.of(URI.create("https://127.0.0.1:" + server.getLocalPort())), "token");
+            try (var client = new SagaledgerClient(config.withRetryTimeout(Duration.ofMillis(200)))) {
+                Throwable failure = client.getAccount(1)
+                        .handle((account, error) -> error.getCause())
+                        .join();
+
+                assertThat(failure)
+                        .isInstanceOfSatisfying(
+                                SagaledgerException.class,
+                                problem -> assertThat(problem.getStatus()).isEqualTo(503));
+            }
+        }
+    }
+
     private static SagaledgerException sendRequest(
             String method, String body, SSLContext clientContext, ConnectionHandler handler) throws Exception {
         try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
