@@ -14,3 +14,7 @@ picocli takes such a value for a cluster of short options, and overwrites the en
 ## Test
 
 `RootCommandTest`.
+
+## A regression
+
+A model acting as an independent tester showed that `--directory --no-tls` created a cluster in `./--no-tls`. A negated option is refused as a value too, which `RootCommandTest.refusesAMissingValueOrARepeatedKey` shows.

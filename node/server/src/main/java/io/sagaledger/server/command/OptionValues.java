@@ -28,7 +28,9 @@ final class OptionValues {
         for (OptionSpec option : parsed.matchedOptionsSet()) {
             List<String> values = option.originalStringValues();
             for (String value : values) {
-                if (command.optionsMap().containsKey(value.split("=", 2)[0])
+                String name = value.split("=", 2)[0];
+                if ((command.optionsMap().containsKey(name)
+                                || command.negatedOptionsMap().containsKey(name))
                         && !arguments.contains(option.longestName() + "=" + value)) {
                     throw new ParameterException(
                             command.commandLine(),

@@ -24,6 +24,9 @@ class RootCommandTest {
         @Option(names = "--json")
         boolean json;
 
+        @Option(names = "--tls", negatable = true)
+        boolean tls;
+
         @Option(names = "--metadata")
         Map<String, String> metadata = new HashMap<>();
 
@@ -75,6 +78,7 @@ class RootCommandTest {
     @CsvSource(delimiter = '|', textBlock = """
             --key --json                  | --key
             --key --metadata=a=1          | --key
+            --key --no-tls                | --key
             --key -h                      | --key
             --key --                      | --key
             --metadata a=1 --metadata a=2 | --metadata
