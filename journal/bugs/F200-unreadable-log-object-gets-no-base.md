@@ -13,9 +13,14 @@ A read error of a directory now names its object.
 
 The cost is two listings, a read of each marker and up to 15 reads after a failure, and one listing in an outage. An object that is denied to only one node can cause a needless upload. If the three largest of the first 100 siblings fail too, or an object above 1,200 bytes has no sibling of half the range's size or 64 KiB, the failure counts as the node's.
 
-Not monitoring the scrub was rejected: a node whose downloads fail would keep the role and upload bases without end, and F202 would remain.
-
 The first version also repeated reads that had timed out, and accepted a sibling of any size. On a real cluster, a site that lost all large responses then kept its role for over 70 s, which the script of F37 showed.
+
+## Second attempt
+
+Another such tester showed that a base's largest part, or a log object among small ones, has no such sibling, and still got no new base. The backup's scrub now reads without monitoring, as in 0.3.0.
+The cost is that a node whose downloads fail can upload needless bases until the read-back of a segment moves its role. Both cases got a new base and restored on a real cluster; this change has no automated test.
+
+A segment of the history without such a sibling still counts as the node's fault.
 
 ## Test
 

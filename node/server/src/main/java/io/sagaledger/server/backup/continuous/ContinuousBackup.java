@@ -53,6 +53,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private record Target(
             String url,
             ObjectStore store,
+            ObjectStore unmonitoredStore,
             ExecutorService logThreads,
             ExecutorService baseThread,
             ExecutorService scrubThread,
@@ -199,6 +200,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 target = new Target(
                         newUrl,
                         stores.getStore(newUrl),
+                        stores.getUnmonitoredStore(newUrl),
                         createPool("backup-log-", LOG_THREAD_COUNT),
                         createPool("backup-base-", 1),
                         createPool("backup-scrub-", 1),
@@ -233,7 +235,11 @@ public final class ContinuousBackup implements AutoCloseable {
                 base -> BaseObjects.readCatalog(objects, base).computeFormerEndPages(archive.url()),
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
-        var scrubber = new BackupScrubber(objects, uploader::reportLoss, scrubbedBytes::add);
+        // A monitored read that fails would end this node's role before it has replaced the object.
+        var scrubber = new BackupScrubber(
+                new BackupObjects(archive.unmonitoredStore(), config.cluster().id(), shard),
+                uploader::reportLoss,
+                scrubbedBytes::add);
         return new ShardJobs(
                 uploader,
                 new BackgroundJob(
