@@ -43,12 +43,24 @@ final class ClusterClock {
     /** A clock that is being slewed gains at most 1/10 of the elapsed time. */
     private static final int MAX_CLOCK_RATE_ERROR_DIVISOR = 10;
 
+    /** The estimate without the local slew must be this close to another site's clock. */
+    private static final long MAX_UNSLEWED_DISTANCE_MILLIS = 250;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
+    private final SlewMeter slewMeter;
     private final long[] siteOffsetMillis = new long[SITE_COUNT];
     private final long[] sampleNanos = new long[SITE_COUNT];
+
+    /** By site, how much later than its sample the clock can be, if the round trip was delayed only on the way back. */
+    private final long[] sampleErrorMillis = new long[SITE_COUNT];
+
     private long wallOffsetMillis;
+
+    /** How far the estimate was lowered by samples that may have been delayed. It rises again if later samples allow it. */
+    private long provisionalDecreaseMillis;
+
     private boolean hasMajoritySample;
     private long majoritySampleNanos;
 
@@ -69,6 +81,7 @@ final class ClusterClock {
         this.localSite = localSite;
         this.time = time;
         this.listener = listener;
+        slewMeter = new SlewMeter(time);
     }
 
     /** Publishes the local wall clock. It never reaches the log, because an election needs samples of a majority. */
@@ -80,10 +93,9 @@ final class ClusterClock {
     /** Samples the wall clock of {@code site} from a frame that echoes a recent frame of this process. */
     void recordFrame(int site, Frame frame) {
         long roundTripNanos = Math.max(0, time.getNanos() - frame.echo().sendNanos() - frame.echoDelayNanos());
-        recordSample(
-                site,
-                frame.wallMillis()
-                        + Math.min(roundTripNanos / 2, MAX_ONE_WAY_DELAY_NANOS) / Timeouts.MILLISECOND_NANOS);
+        long oneWayNanos = Math.min(roundTripNanos / 2, MAX_ONE_WAY_DELAY_NANOS);
+        recordSample(site, frame.wallMillis() + oneWayNanos / Timeouts.MILLISECOND_NANOS);
+        sampleErrorMillis[site] = (roundTripNanos - oneWayNanos) / Timeouts.MILLISECOND_NANOS;
     }
 
     private void recordSample(int site, long wallMillis) {
@@ -122,11 +134,14 @@ final class ClusterClock {
     void updateOffset() {
         updateNanos = time.getNanos();
         recordSample(localSite, time.getWallMillis());
+        slewMeter.readClock();
         long[] offsets = new long[SITE_COUNT];
         int count = 0;
+        long maxSampleErrorMillis = 0;
         for (int site = 0; site < SITE_COUNT; site++) {
             if (!time.hasElapsed(sampleNanos[site], SAMPLE_LIFETIME_NANOS)) {
                 offsets[count++] = siteOffsetMillis[site];
+                maxSampleErrorMillis = Math.max(maxSampleErrorMillis, sampleErrorMillis[site]);
             }
         }
         if (count >= QUORUM_SIZE) {
@@ -137,10 +152,19 @@ final class ClusterClock {
             long upperBound =
                     Math.min(offsets[QUORUM_SIZE - 1], findDriftBound().orElse(Long.MAX_VALUE));
             long previousOffsetMillis = wallOffsetMillis;
-            wallOffsetMillis =
-                    Math.clamp(hasMajoritySample ? wallOffsetMillis : selectFirstOffset(), lowerBound, upperBound);
+            long expectedOffsetMillis = hasMajoritySample
+                    ? removeLocalSlew(wallOffsetMillis + provisionalDecreaseMillis)
+                    : selectFirstOffset();
+            wallOffsetMillis = Math.clamp(expectedOffsetMillis, lowerBound, upperBound);
+            provisionalDecreaseMillis = expectedOffsetMillis > upperBound
+                    ? Math.min(expectedOffsetMillis - upperBound, maxSampleErrorMillis)
+                    : 0;
             if (Math.abs(wallOffsetMillis - previousOffsetMillis) <= MAX_DRIFT_PER_UPDATE_MILLIS) {
                 driftMillis += wallOffsetMillis - previousOffsetMillis;
+            }
+            if (!hasMajoritySample) {
+                // The first estimate does not depend on an earlier slew.
+                long _ = slewMeter.takeGainMillis();
             }
             hasMajoritySample = true;
             majoritySampleNanos = updateNanos;
@@ -158,6 +182,24 @@ final class ClusterClock {
         if (Math.abs(newOffsetMillis - offsetMillis) >= MIN_CHANGE_MILLIS) {
             publishOffset(newOffsetMillis);
         }
+    }
+
+    /**
+     * Returns {@code slewedOffsetMillis} without what the monotonic clock has gained by a slew, if another site's clock confirms that.
+     * Otherwise NTP may be correcting a faulty oscillator. The gain accumulates while no other site is heard.
+     */
+    private long removeLocalSlew(long slewedOffsetMillis) {
+        int[] heardSites = IntStream.range(0, SITE_COUNT)
+                .filter(site -> site != localSite && !time.hasElapsed(sampleNanos[site], Timeouts.FAILURE_NANOS))
+                .toArray();
+        if (heardSites.length < QUORUM_SIZE - 1) {
+            return slewedOffsetMillis;
+        }
+        long unslewedOffsetMillis = slewedOffsetMillis - slewMeter.takeGainMillis();
+        boolean confirmed = Arrays.stream(heardSites)
+                .anyMatch(site -> Math.abs(siteOffsetMillis[site] - unslewedOffsetMillis)
+                        <= MAX_UNSLEWED_DISTANCE_MILLIS + sampleErrorMillis[site]);
+        return confirmed ? unslewedOffsetMillis : slewedOffsetMillis;
     }
 
     /**

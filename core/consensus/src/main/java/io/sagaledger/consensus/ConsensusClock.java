@@ -8,6 +8,11 @@ public interface ConsensusClock {
 
     long getWallMillis();
 
+    /** Returns the monotonic clock minus a clock that NTP does not adjust. Only its changes have a meaning, and it is constant if unknown. */
+    default long getSlewNanos() {
+        return 0;
+    }
+
     /** Returns {@link ClockStatus#confirmedOffsetMillis} of an earlier process of the node that had the same monotonic clock. */
     default OptionalLong getPreviousOffsetMillis() {
         return OptionalLong.empty();

@@ -49,6 +49,10 @@ final class NodeTime {
         return clock.getWallMillis();
     }
 
+    long getSlewNanos() {
+        return clock.getSlewNanos();
+    }
+
     OptionalLong getPreviousOffsetMillis() {
         return clock.getPreviousOffsetMillis();
     }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,25 +91,79 @@ class ClusterClockTest {
         assertExactLogTime(startThreeSitesWithDrift(0, -30_000));
     }
 
-    /** The owner gets the same samples as if the clocks of both followers ran ahead. */
     @Test
-    @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
     void ignoresAnOwnerWhoseClockRunsSlowWhileTwoSitesAreAbsent() {
         assertExactLogTime(startThreeSitesWithDrift(-30_000));
     }
 
-    /** The owner gets the same samples as if its own clock ran ahead. */
+    @Test
+    void ignoresTheSlewOfAnOwnerDuringItsIsolationWhileTwoSitesAreAbsent() {
+        TestCluster cluster = startThreeSitesWithDrift(-30_000);
+        cluster.isolateNodes(0);
+        cluster.runFor(120_000);
+        cluster.healNetwork();
+        cluster.runFor(180_000);
+
+        assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(cluster.getNode(0).getWallMillis() - cluster.getWallMillis(), within(500L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 30_000})
+    void ignoresAnOwnerWhoseOscillatorRunsAheadWhileTwoSitesAreAbsent(long rateErrorPpm) {
+        assertExactLogTime(startThreeSitesWithOscillatorErrors(rateErrorPpm));
+    }
+
+    /** NTP corrects the owner's oscillator, so its monotonic clock is exact and appears to be slewed. */
+    @ParameterizedTest
+    @CsvSource({"30000, 3600000", "-30000, -3600000", "30000, 3000"})
+    void ignoresACorrectedOscillatorAndAWrongClockWhileTwoSitesAreAbsent(long oscillatorErrorPpm, long errorMillis) {
+        TestCluster cluster = startThreeSites(members -> members.getFirst().oscillatorErrorPpm = oscillatorErrorPpm);
+        cluster.getNode(1).wallClockErrorMillis = errorMillis;
+
+        assertExactLogTime(cluster);
+    }
+
+    /** The owner gets the same samples as if the clocks of both followers ran ahead. */
+    @Test
+    @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
+    void ignoresAnOwnerWhoseOscillatorRunsSlowWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithOscillatorErrors(-30_000));
+    }
+
+    /** The owner gets the same samples as if its own oscillator ran ahead. */
     @Test
     @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
     void ignoresTwoFollowersWhoseClocksRunSlowWhileTwoSitesAreAbsent() {
         assertExactLogTime(startThreeSitesWithDrift(0, -30_000, -30_000));
     }
 
+    @Test
+    void ignoresAnOwnerAndAFollowerWhoseClocksRunAheadWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithDrift(30_000, 30_000));
+    }
+
     /** The owner gets the same samples as if the third clock ran slow. */
     @Test
     @ExpectedToFail(value = "F129", withExceptions = MultipleFailuresError.class)
-    void ignoresAnOwnerAndAFollowerWhoseClocksRunAheadWhileTwoSitesAreAbsent() {
-        assertExactLogTime(startThreeSitesWithDrift(30_000, 30_000));
+    void ignoresAnOwnerAndAFollowerWhoseOscillatorsRunAheadWhileTwoSitesAreAbsent() {
+        assertExactLogTime(startThreeSitesWithOscillatorErrors(30_000, 30_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void recoversFromDelayedSamplesWhileOneOfThreeClocksIsSlow(int slowIndex) {
+        TestCluster cluster = startThreeSitesWithDrift();
+        cluster.runFor(15_000);
+        TestNode observer = cluster.getNode(0);
+        cluster.getNode(slowIndex).wallClockErrorMillis = -HOUR_MILLIS;
+        Arrays.fill(cluster.extraSendDelayMillis, 1, 3, 600);
+        cluster.runFor(5_000);
+        Arrays.fill(cluster.extraSendDelayMillis, 0);
+        cluster.runFor(60_000);
+
+        assertThat(observer.consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(observer.wallClockErrorMillis, within(100L));
     }
 
     private static void assertExactLogTime(TestCluster cluster) {
@@ -122,11 +178,27 @@ class ClusterClockTest {
 
     /** {@code rateErrorsPpm} starts with the owner's clock. */
     private static TestCluster startThreeSitesWithDrift(long... rateErrorsPpm) {
+        return startThreeSites(members -> {
+            for (int index = 0; index < rateErrorsPpm.length; index++) {
+                members.get(index).clockRateErrorPpm = rateErrorsPpm[index];
+            }
+        });
+    }
+
+    /** Like {@link #startThreeSitesWithDrift}, but no clock is slewed. */
+    private static TestCluster startThreeSitesWithOscillatorErrors(long... rateErrorsPpm) {
+        return startThreeSites(members -> {
+            for (int index = 0; index < rateErrorsPpm.length; index++) {
+                members.get(index).clockRateErrorPpm = rateErrorsPpm[index];
+                members.get(index).oscillatorErrorPpm = rateErrorsPpm[index];
+            }
+        });
+    }
+
+    private static TestCluster startThreeSites(Consumer<List<TestNode>> clockSetup) {
         var cluster = new TestCluster(1, 1);
         List<TestNode> members = cluster.getMemberNodes(0);
-        for (int index = 0; index < rateErrorsPpm.length; index++) {
-            members.get(index).clockRateErrorPpm = rateErrorsPpm[index];
-        }
+        clockSetup.accept(members);
         members.forEach(TestNode::startProcess);
         cluster.runFor(10_000);
         members.subList(3, NodeIds.SITE_COUNT).forEach(TestNode::crashProcess);
@@ -175,6 +247,27 @@ class ClusterClockTest {
         assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
                 .isCloseTo(members.getFirst().wallClockErrorMillis, within(500L));
         assertThat(commitAndMeasureLead(cluster)).isBetween(0L, 12_500L);
+    }
+
+    /** The nodes get the same samples and log as after an outage of an hour in which the third clock became slow. */
+    @Test
+    @ExpectedToFail(value = "F221", withExceptions = MultipleFailuresError.class)
+    void ignoresTwoFastClocksAfterARebootWhileTheLogIsAhead() {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.forEach(node -> node.wallClockErrorMillis = 12_000);
+        cluster.runFor(1_000);
+        cluster.commitEntries(0, 1);
+        members.forEach(TestNode::crashProcess);
+        for (int index = 0; index < 3; index++) {
+            TestNode node = members.get(index);
+            node.wallClockErrorMillis = index < 2 ? HOUR_MILLIS : 0;
+            node.restartWithDisk(node.disk, DiskState.INTACT);
+        }
+
+        long leadMillis = commitAndMeasureLead(cluster);
+
+        assertAll(() -> assertThat(leadMillis).isBetween(0L, 12_500L));
     }
 
     @Test

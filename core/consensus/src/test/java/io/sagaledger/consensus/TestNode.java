@@ -26,6 +26,8 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     long wallClockErrorMillis;
     /** Set before the start. It applies to the monotonic clock and the wall clock, as a slew on Linux does. */
     long clockRateErrorPpm;
+    /** Set before the start. The error of the clock that NTP does not adjust; the rest of {@code clockRateErrorPpm} is a slew. */
+    long oscillatorErrorPpm;
 
     boolean applyPaused;
     /** By group, how long after its delivery an entry is applied. */
@@ -261,6 +263,11 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     @Override
     public long getMonotonicNanos() {
         return clockOriginNanos + cluster.nowMillis * (Timeouts.MILLISECOND_NANOS + clockRateErrorPpm);
+    }
+
+    @Override
+    public long getSlewNanos() {
+        return cluster.nowMillis * (clockRateErrorPpm - oscillatorErrorPpm);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 /** The host's clocks. */
 public final class SystemClock implements ConsensusClock {
     private final OptionalLong previousOffsetMillis;
+    private final RawMonotonicClock rawClock = new RawMonotonicClock();
 
     public SystemClock(OptionalLong previousOffsetMillis) {
         this.previousOffsetMillis = previousOffsetMillis;
@@ -19,6 +20,11 @@ public final class SystemClock implements ConsensusClock {
     @Override
     public long getMonotonicNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long getSlewNanos() {
+        return rawClock.measureSlewNanos();
     }
 
     @Override
