@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -17,9 +18,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Recoveries that finish without every site, and the return of the absent sites. */
+@ParameterizedClass(name = "storesAnnouncements={0}")
+@ValueSource(booleans = {false, true})
 class GenerationTest {
-    private final TestCluster cluster = TestCluster.startBalanced(1, 1);
-    private final List<TestNode> members = cluster.getMemberNodes(0);
+    private final TestCluster cluster;
+    private final List<TestNode> members;
+
+    GenerationTest(boolean storesAnnouncements) {
+        cluster = TestCluster.startBalanced(1, 1, storesAnnouncements);
+        members = cluster.getMemberNodes(0);
+    }
 
     @ParameterizedTest
     @CsvSource({"false,false,1", "false,true,1", "true,false,1", "true,true,1", "true,true,300", "false,false,300"})

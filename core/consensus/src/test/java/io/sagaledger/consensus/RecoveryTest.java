@@ -4,15 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with intact, old and empty disks. {@link SafetyChecker} fails any run that loses a committed entry. */
+@ParameterizedClass(name = "storesAnnouncements={0}")
+@ValueSource(booleans = {false, true})
 class RecoveryTest {
-    private final TestCluster cluster = TestCluster.startBalanced(1, 1);
-    private final List<TestNode> members = cluster.getMemberNodes(0);
+    private final TestCluster cluster;
+    private final List<TestNode> members;
+
+    RecoveryTest(boolean storesAnnouncements) {
+        cluster = TestCluster.startBalanced(1, 1, storesAnnouncements);
+        members = cluster.getMemberNodes(0);
+    }
 
     private void commitOnFirstThreeSites() {
         cluster.isolateNodes(3, 4);
@@ -189,7 +197,7 @@ class RecoveryTest {
 
     @Test
     void startsFromRestoredCheckpointWithEmptyWal() {
-        var restored = new TestCluster(2, 1);
+        var restored = new TestCluster(2, 1, cluster.storesAnnouncements);
         var checkpoint = new LogPosition(1_000, 7, restored.getWallMillis() + 60_000);
         for (TestNode node : restored.getMemberNodes(0)) {
             node.disk.checkpoints.put(0, checkpoint);

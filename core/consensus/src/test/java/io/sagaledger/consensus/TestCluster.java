@@ -27,6 +27,9 @@ final class TestCluster {
 
     final SplittableRandom random;
     final int groupCount;
+    /** True from feature level 4. */
+    final boolean storesAnnouncements;
+
     final int[][] members;
     final List<TestNode> nodes = new ArrayList<>();
     final SafetyChecker checker = new SafetyChecker();
@@ -53,6 +56,11 @@ final class TestCluster {
     private boolean[][] blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
 
     TestCluster(long seed, int groupCount) {
+        this(seed, groupCount, true);
+    }
+
+    TestCluster(long seed, int groupCount, boolean storesAnnouncements) {
+        this.storesAnnouncements = storesAnnouncements;
         this.random = new SplittableRandom(seed);
         this.groupCount = groupCount;
         members = new int[groupCount][];
@@ -63,7 +71,11 @@ final class TestCluster {
     }
 
     static TestCluster startBalanced(long seed, int groupCount) {
-        var cluster = new TestCluster(seed, groupCount);
+        return startBalanced(seed, groupCount, true);
+    }
+
+    static TestCluster startBalanced(long seed, int groupCount, boolean storesAnnouncements) {
+        var cluster = new TestCluster(seed, groupCount, storesAnnouncements);
         cluster.getMemberNodes(0).forEach(TestNode::startProcess);
         cluster.runUntil(cluster::isBalanced);
         cluster.runFor(500);

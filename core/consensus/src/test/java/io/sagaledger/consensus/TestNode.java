@@ -75,7 +75,9 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                         disk,
                         this));
         consensus.setFenceHandler(fenced -> enqueueInput(() -> rebuildReplica(fenced)));
-        consensus.enableStoredAnnouncements();
+        if (cluster.storesAnnouncements) {
+            consensus.enableStoredAnnouncements();
+        }
         consensus.setTailHandler(tail -> enqueueInput(() -> saveTail(tail)));
         disk.records.forEach(consensus::replayWalRecord);
         List<GroupSpec> groups = new ArrayList<>();
