@@ -14,11 +14,13 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -59,6 +61,23 @@ class HoldTest {
         assertThat(hold.steps())
                 .extracting(Step::name)
                 .containsExactly(Step.Name.HOLD, Step.Name.CHECK, Step.Name.RESOLVE_PAYEE);
+    }
+
+    @Test
+    void reportsTheFeeOfTheCapturedAmountWhileCrediting() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(2, 1_000)));
+        Response.Transfer hold = cluster.runSaga(createRequest("key", PAYEE, 900, true));
+        assertThat(hold.fee()).isEqualTo(92);
+
+        var crediting = (Response.Transfer) cluster.submitRequest(new AcceptHold(hold.id(), 30));
+
+        assertThat(crediting)
+                .extracting(Response.Transfer::state, Response.Transfer::capturedAmount, Response.Transfer::fee)
+                .containsExactly(TransferState.CREDITING, 30L, 5L);
+        cluster.assertBalances(PAYER, 8, 992);
+        cluster.deliverAllMessages();
+        assertThat(cluster.getTransfer(hold.id()).fee()).isEqualTo(5);
+        cluster.assertBalances(PAYER, 965, 0);
     }
 
     @ParameterizedTest

@@ -159,6 +159,11 @@ public class TransferRecord {
         return TransferRow.FEE.get(values);
     }
 
+    /** Returns the fee that a response shows. */
+    protected long getReportedFee() {
+        return getFee();
+    }
+
     public final void setFee(long fee) {
         TransferRow.FEE.set(values, fee);
     }
@@ -308,7 +313,7 @@ public class TransferRecord {
                 getPayerParticipantId(),
                 hasOnlyPayeeHint(decoded) ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId(),
                 getAmount(),
-                getFee(),
+                getReportedFee(),
                 getCurrency(),
                 getState(),
                 getCapturedAmount(),

@@ -6,6 +6,7 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Money;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
@@ -14,6 +15,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,14 @@ public final class Saga extends TransferRecord {
     public void setFeeSchedule(Settings.FeeSchedule schedule) {
         TransferRow.FIXED_FEE.set(values, schedule.fixed());
         TransferRow.FEE_BASIS_POINTS.set(values, schedule.basisPoints());
+    }
+
+    /** The fee on the whole amount stays reserved until a partly captured hold is settled, but is not charged. */
+    @Override
+    protected long getReportedFee() {
+        return getKind() == TransferKind.HOLD && getState() == TransferState.CREDITING
+                ? Money.calculateFee(getFeeSchedule(), getCapturedAmount())
+                : getFee();
     }
 
     /** Returns whether the operator started this saga although the operator had frozen its payer. */
