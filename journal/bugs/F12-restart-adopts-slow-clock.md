@@ -42,4 +42,4 @@ On real processes, three sites restarted after 40 s with one clock 30 s slow, an
 
 A model acting as an independent tester found two, each with two sites away. A stopped host's clock gained 5 s, and its own sample confirmed the stored offset, which had drifted with it; log time jumped by 5 s.
 And while the log was 12 s ahead, the right clock counted as slow, so two fast clocks moved log time by an hour. Only another site now confirms the offset, and no clock that agrees with it is skipped.
-After a reboot the second case remains. `ClusterClockTest.ignoresTheDriftOfAStoppedNodesClock` and `ignoresTwoFastClocksAtARestartWhileTheLogIsAhead` show them.
+After a reboot the second case remains, as [F221](F221-fast-clocks-after-reboot-with-a-lead.md). `ClusterClockTest.ignoresTheDriftOfAStoppedNodesClock` and `ignoresTwoFastClocksAtARestartWhileTheLogIsAhead` show them.

@@ -30,17 +30,36 @@ The estimate now also stays at or below the highest clock of the other sites, un
 
 The cost is that two other clocks that both run slow now make deadlines late. That takes two faults, and late deadlines forget no key.
 
+## The host's own slew
+
+A model acting as an independent reviewer pointed out that Linux does not slew `CLOCK_MONOTONIC_RAW`, so a node can measure its own slew.
+
+Advancing the estimate with that clock alone would be worse. While one of three clocks is wrong, nothing bounds the estimate on that side, and an oscillator's ordinary 50 ppm would move it by 130 s a month.
+So `SlewMeter` ignores rates up to 500 ppm, and `ClusterClock` removes a faster slew only if the result is within 250 ms, plus the sample's error, of another site's clock. No frame or file changes.
+
+Real processes ran with two sites killed and a preloaded library that slewed clocks for 80 s. The fixed nodes ran in a cluster of 0.3.0.
+
+| Slew | Error of a step's time with 0.3.0 | With the fix |
+|---|---|---|
+| The owner, by −3% | −2.34 s | At most 0.08 s, including the request's latency |
+| The owner and another node, by +3% | +2.41 to +2.59 s | At most 0.08 s |
+
+`ClusterClockTest.ignoresAnOwnerWhoseClockRunsSlowWhileTwoSitesAreAbsent` and `ignoresAnOwnerAndAFollowerWhoseClocksRunAheadWhileTwoSitesAreAbsent` show it. `SlewMeterTest` runs a corrected oscillator for 90 days without any gain.
+
+The cost is three native calls per update, ten times a second. And NTP's correction of an oscillator that is off by more than 500 ppm looks like a slew. If two sites are absent and another clock is wrong in the oscillator's direction,
+the estimate then moves by up to that tolerance, or follows that clock if it drifts away gradually.
+
 ## What remains
 
 Three clocks show only their differences, so each case below has a twin with the same samples and another right answer. No rule is right in both, and the rule that is implemented keeps the twin exact.
+A slew of at most 500 ppm counts as an error of the oscillator.
 
 | Wrong while two sites are absent | Log time | Its twin |
 |---|---|---|
-| The owner's clock runs slow | Late, until it sees another owner's entry | Both other clocks run ahead |
-| Both other clocks run slow | Late | The owner's clock runs ahead |
-| The owner's clock and another run ahead | Early, at the lower of their rates | The third clock runs slow |
+| The owner's oscillator runs slow, and NTP does not correct it | Late, until it sees another owner's entry | Both other clocks run ahead |
+| Both other clocks run slow | Late | The owner's oscillator runs ahead |
+| The owner's oscillator and another clock run ahead | Early, at the lower of their rates | The third clock runs slow |
 
 `ClusterClockTest` has an expected failure for each row.
 
-A model acting as an independent reviewer checked this argument against the code, and found that it holds for a faulty oscillator, but not for a slew. Linux does not slew `CLOCK_MONOTONIC_RAW`, so a node
-that read it could measure its own slew, and tell each row from its twin. That has not been tried.
+If both clocks of the second row are slewed, their nodes know it, and a new field in every frame could tell the owner. That has not been tried. They cannot just leave the slew out of the time that they send, because a correction of all clocks would then never reach log time.
