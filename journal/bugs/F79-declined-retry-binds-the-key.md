@@ -56,3 +56,5 @@ A group with such a leg has no outcome until the payee's shard returns, where it
 limit of open groups meanwhile. Submitting `RetryLeg` for compensated legs was rejected: it adds a write per leg to every declined group, and the group's answer would hide the debit.
 
 Tests: `debitsACreditedLegThatWasRetriedBeforeItsShardFoundTheCredit` and `doesNotAdoptACreditForALostRetry` in `GroupRecoveryTest`, and `CommittedGroupRecoveryTest.paysARestartedLegWhosePayeeShardReturnsLate`.
+
+At level 3 no shard awaits its peers, so this case remains until the upgrade is finalized. `GroupRecoveryTest.debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCreditAtLevel3` is expected to fail.

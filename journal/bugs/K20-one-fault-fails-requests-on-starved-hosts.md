@@ -34,8 +34,12 @@ In the first row's last run, the metrics of s1, s3 and s5 had no 429, 503 or 504
 ## What remains
 
 In the last row, the 429s continued between the faults too. With one site away, only one node had enough CPU time, and the starved ones kept their shards or got them back, because most of their peers lagged as well.
-That is the remainder of K23, and its test is expected to fail. The load was not 60,000/s, and the steal was not real.
+That is the remainder of K23. The load was not 60,000/s, and the steal was not real.
+
+The simulator shows the effect if three nodes take turns to run for 20 ms in every 420 ms. None of 1,500 transfers failed without a fault, and 419 got 503 or 504 at the other sites when a healthy site was cut off for 10 s.
+Every quorum then needs two of the starved nodes. No fix was tried.
 
 ## Tests
 
 `StarvationScenarioTest.failsNoRequestElsewhereWhenASiteIsCutOffWhileAllNodesPause` failed without the fix. `RouterTest` covers the wait and its end.
+For the remainder, `failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime` is expected to fail.

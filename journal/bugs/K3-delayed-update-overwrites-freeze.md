@@ -48,4 +48,5 @@ Updates within 250 ms of each other, or 400 ms without a detected stall, count a
 ## Tests
 
 In `StaleUpdateTest`, `datesAnUpdateBeforeTheEndOfAShortPause`, `datesAPipelinedUpdateFromItsArrival` and `refusesAPipelinedUpdateThatWaitedBeyondItsTimeout`, and in `OvertakenUpdateTest`, `refusesAnUpdateThatWaitedForAStalledNodeWhileAnotherWasApplied` and `protectsAnUpdateThatWaitedFromTheTimeAtWhichItWasRead`.
-The remainder has no test, because it would require two results for one input.
+For the remainder, `DelayedUpdateTest.keepsAFreezeAfterADelayedUnfreeze` is expected to fail: a proxy holds an abandoned unfreeze for 1 s beyond a freeze at another site. It cannot pass
+while an update without `If-Match` may reopen an account. The same case passes with that header.

@@ -18,11 +18,13 @@ with `Connection: close` gets chunks. Only HTTP/1.1 defines that value, and `cur
 
 Cost: this departs from RFC 9112, and a client that sends both and cannot decode chunks must omit the header. An nginx that removes the header must also set `proxy_http_version 1.1`.
 
+`NginxTruncationTest` kills a node during a batch behind a real nginx. The client sees the truncation with the default headers. Without the header it does not, so `reportsATruncatedBatchWithoutAConnectionHeader` is expected to fail.
+
 ## Caddy 2.6: given up
 
 A Caddy without CPU time aborts its own read of a response that the node has sent completely, and then ends the client's response normally. Delaying the head until the first result
 was tried, and took this from 19 of 5,505 responses to 0 of 12,161. No delay closes the race, because nothing tells the node that Caddy has finished its last read of the request, and the
-node's bytes are the same in both cases. A client sees the missing indexes, and the Java client repeats those lines. The race is inside the proxy, so no deterministic test can show it.
+node's bytes are the same in both cases. A client sees the missing indexes, and the Java client repeats those lines. The race is inside the proxy, so no deterministic test can show it. A mock proxy that ends a response early would fail whatever the node does.
 A model acting as an independent reviewer checked this argument against the code.
 
 It failed `ReverseProxyTest.returnsOneResultForEachLineOfABatch` once more on a busy host, with 512 of 5,000 results. That case is now aborted if Caddy logs during the request that it closed its own connection.

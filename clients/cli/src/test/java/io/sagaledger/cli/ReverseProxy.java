@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A reverse proxy with its default settings. A configuration names only the two addresses and the proxy's own files. */
@@ -47,6 +48,8 @@ enum ReverseProxy {
             }
             """);
 
+    private static final String CURL_TIMEOUT_SECONDS = "40";
+
     private final String commandLine;
     private final String configTemplate;
 
@@ -56,7 +59,7 @@ enum ReverseProxy {
     }
 
     Process startProcess(Path directory, int port, URI nodeUrl) throws IOException {
-        return startProcess(directory, configTemplate.formatted(port, nodeUrl.getAuthority()));
+        return startProcess(directory, createConfig(port, nodeUrl));
     }
 
     Process startProcess(Path directory, String config) throws IOException {
@@ -71,5 +74,25 @@ enum ReverseProxy {
             builder.environment().put(variable, directory.toString());
         }
         return builder.start();
+    }
+
+    String createConfig(int port, URI nodeUrl) {
+        return configTemplate.formatted(port, nodeUrl.getAuthority());
+    }
+
+    static Process startCurl(URI url, String token, String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Executables.findExecutable("curl").getPath(),
+                "--silent",
+                "--fail",
+                "--noproxy",
+                "*",
+                "--max-time",
+                CURL_TIMEOUT_SECONDS,
+                "--header",
+                "Authorization: Bearer " + token,
+                url.toString()));
+        command.addAll(List.of(options));
+        return new ProcessBuilder(command).start();
     }
 }

@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 class ReverseProxyTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
-    private static final String CURL_TIMEOUT_SECONDS = "40";
 
     @TempDir
     static Path directory;
@@ -176,18 +174,6 @@ class ReverseProxyTest {
     }
 
     private static Process startCurl(String path, String... options) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Executables.findExecutable("curl").getPath(),
-                "--silent",
-                "--fail",
-                "--noproxy",
-                "*",
-                "--max-time",
-                CURL_TIMEOUT_SECONDS,
-                "--header",
-                "Authorization: Bearer " + operator.token(),
-                proxyUrl + path));
-        command.addAll(List.of(options));
-        return new ProcessBuilder(command).start();
+        return ReverseProxy.startCurl(URI.create(proxyUrl + path), operator.token(), options);
     }
 }

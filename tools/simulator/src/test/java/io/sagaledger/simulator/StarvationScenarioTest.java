@@ -3,6 +3,7 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Response;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that lack CPU time run in bursts. Each pause is shorter than the 500 ms after which a node has failed. */
 class StarvationScenarioTest {
@@ -97,6 +100,41 @@ class StarvationScenarioTest {
         }
 
         assertThat(problems).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K20", withExceptions = MultipleFailuresError.class)
+    void failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime() {
+        assertThat(countFailuresWhileThreeNodesLackCpuTime())
+                .as("without a fault")
+                .isZero();
+        scenario.cluster.getScheduler().scheduleTask(10 * SECOND, scenario.isolateNodes("s1n1"));
+
+        long failureCount = countFailuresWhileThreeNodesLackCpuTime();
+
+        assertAll(() -> assertThat(failureCount).isZero());
+    }
+
+    /** For 15 s, s2 to s4 take turns to run for 20 ms in every 420 ms, while s2 to s5 get 50 transfers per second. */
+    private long countFailuresWhileThreeNodesLackCpuTime() {
+        List<SimulatedNode> nodes = scenario.getNodes("s2n1", "s3n1", "s4n1");
+        List<Operation> operations = new ArrayList<>();
+        nodes.forEach(SimulatedNode::pauseProcess);
+        for (int step = 0; step < 750; step++) {
+            SimulatedNode node = nodes.get(step / 7 % nodes.size());
+            if (step % 7 == 0) {
+                node.resumeProcess();
+            } else if (step % 7 == 1) {
+                node.pauseProcess();
+            }
+            operations.add(submitTransfer(step));
+            scenario.runFor(20 * MILLISECOND);
+        }
+        nodes.forEach(SimulatedNode::resumeProcess);
+        return operations.stream()
+                .map(scenario::awaitResponse)
+                .filter(Response.Problem.class::isInstance)
+                .count();
     }
 
     private void runInShortBursts(String... nodeNames) {
