@@ -42,6 +42,8 @@ class CapacityTest {
     private static final long HEAP_BYTES = 100_000;
     private static final long UNLIMITED = ShardCapacity.UNLIMITED_BYTES;
     private static final ShardCapacity SMALL_HEAP = new ShardCapacity(HEAP_BYTES, HEAP_BYTES / 5, UNLIMITED, UNLIMITED);
+    private static final ShardCapacity MEDIUM_HEAP =
+            new ShardCapacity(5 * HEAP_BYTES, HEAP_BYTES, UNLIMITED, UNLIMITED);
 
     private final TestCluster cluster = new TestCluster(5);
     private final Principal runaway = cluster.createParticipant("runaway", null);
@@ -235,12 +237,7 @@ class CapacityTest {
     @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
     void admitsTheAccountsOfASmallParticipantAfterNineOthersHaveFloodedForADayEach() {
         setCapacity(SMALL_HEAP);
-        for (Principal flooder : createNineParticipants()) {
-            for (int hour = 0; hour < 24; hour += 2) {
-                floodAccounts(flooder);
-                cluster.advanceTime(Duration.ofHours(2).toMillis());
-            }
-        }
+        floodAccountsForADayEach(createNineParticipants());
 
         List<Response> responses = createAccounts(other, 10);
 
@@ -274,8 +271,100 @@ class CapacityTest {
         assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
     }
 
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = MultipleFailuresError.class)
+    void admitsTheHoldsOfASmallParticipantAfterNineOthersHaveFlooded() {
+        List<Principal> flooders = createNineParticipants();
+        List<Long> payers = createPayers(flooders.size());
+        setCapacity(SMALL_HEAP);
+        IntStream.range(0, flooders.size()).forEach(index -> floodHolds(flooders.get(index), payers.get(index)));
+
+        List<Response> responses = IntStream.range(0, 10)
+                .mapToObj(index -> createHold(other, SAME_SHARD_PAYEE, index))
+                .toList();
+
+        assertAll(() -> assertThat(responses).hasOnlyElementsOfType(Response.Transfer.class));
+    }
+
+    @Test
+    void admitsATransferOfALightParticipantAfterManyFloodsOfHolds() {
+        List<Principal> flooders = createParticipants(14);
+        List<Long> payers = createPayers(flooders.size());
+        setCapacity(MEDIUM_HEAP);
+
+        IntStream.range(0, flooders.size()).forEach(index -> floodHolds(flooders.get(index), payers.get(index)));
+
+        assertOthersAreServed();
+    }
+
+    @Test
+    void admitsAnAccountOfALightParticipantAfterManyFloodsOfADay() {
+        List<Principal> flooders = createParticipants(14);
+        setCapacity(MEDIUM_HEAP);
+
+        floodAccountsForADayEach(flooders);
+
+        assertOthersAreServed();
+    }
+
+    /** Less than the reserve remains free, but more than any of them has. */
+    @Test
+    void admitsEveryHoldOfManyParticipantsThatFollowTheSizingRule() {
+        List<Principal> participants = createParticipants(50);
+        List<Long> payers = createPayers(participants.size());
+        long holdBytes = measureHoldBytes();
+        long heapBytes = cluster.getOwner(0).machine.estimateTableBytes() + 51 * 10 * holdBytes;
+        setCapacity(new ShardCapacity(heapBytes, heapBytes / 5, UNLIMITED, UNLIMITED));
+
+        for (int index = 0; index < 50 * 10; index++) {
+            assertThat(createHold(participants.get(index / 10), payers.get(index / 10), index))
+                    .isInstanceOf(Response.Transfer.class);
+        }
+    }
+
+    private long measureHoldBytes() {
+        long startBytes = cluster.getOwner(0).machine.estimateTableBytes();
+        createHold(runaway, PAYER, 0);
+        return cluster.getOwner(0).machine.estimateTableBytes() - startBytes;
+    }
+
+    private void floodAccountsForADayEach(List<Principal> flooders) {
+        for (Principal flooder : flooders) {
+            for (int hour = 0; hour < 24; hour += 2) {
+                floodAccounts(flooder);
+                cluster.advanceTime(Duration.ofHours(2).toMillis());
+            }
+        }
+    }
+
+    /** Creates an account for each participant of {@link #createParticipants}. */
+    private List<Long> createPayers(int count) {
+        List<Long> payers = Stream.generate(unusedAccountIds::next).limit(count).toList();
+        IntStream.range(0, count)
+                .forEach(index -> cluster.createAccount(payers.get(index), "flooder-" + index, 1_000_000));
+        return payers;
+    }
+
+    private Response createHold(Principal principal, long payer, int index) {
+        return cluster.awaitResponse(
+                principal, new CreateTransfer(payer, "hold" + index, PAYEE, 1, 3_600_000, null, true, true));
+    }
+
+    private void floodHolds(Principal flooder, long payer) {
+        for (int index = 0; ; index++) {
+            if (createHold(flooder, payer, index) instanceof Response.Problem problem) {
+                assertProblem(problem, ErrorCode.CAPACITY_EXCEEDED);
+                return;
+            }
+        }
+    }
+
     private List<Principal> createNineParticipants() {
-        return IntStream.range(0, 9)
+        return createParticipants(9);
+    }
+
+    private List<Principal> createParticipants(int count) {
+        return IntStream.range(0, count)
                 .mapToObj(index -> cluster.createParticipant("flooder-" + index, null))
                 .toList();
     }

@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.settings.ReplicatedSettings;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,9 @@ public final class CapacityGuard {
     /** A participant's recent accounts may take this fraction of what remains free of a nearly full heap. */
     private static final int RECENT_ACCOUNTS_DIVISOR = 8;
 
+    /** This fraction of the heap that is reserved for sagas, or a fortieth of the state limit, is the size of a {@link HeapReserve}. */
+    private static final int LIGHT_RESERVE_DIVISOR = 8;
+
     private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
@@ -72,6 +76,8 @@ public final class CapacityGuard {
     private final GroupTable groups;
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
+    private final HeapReserve accountReserve;
+    private final HeapReserve sagaReserve;
     private final RecentHistory recentHistory = new RecentHistory(Duration.ofHours(1));
     private final RecentHistory recentRestrictions = new RecentHistory(Duration.ofHours(1));
     private final RecentHistory dailyHistory = new RecentHistory(Duration.ofDays(1));
@@ -80,6 +86,7 @@ public final class CapacityGuard {
 
     public CapacityGuard(
             MachineContext context,
+            ReplicatedSettings settings,
             Ledger ledger,
             SagaTable sagas,
             GroupTable groups,
@@ -92,6 +99,8 @@ public final class CapacityGuard {
         this.groups = groups;
         this.refunds = refunds;
         this.notices = notices;
+        accountReserve = new HeapReserve(settings, this::getAccountBytes);
+        sagaReserve = new HeapReserve(settings, this::getSagaBytes);
     }
 
     public void setCapacity(ShardCapacity newCapacity) {
@@ -203,6 +212,7 @@ public final class CapacityGuard {
         long ownBytes = getSagaBytes(participantId) + unappliedBytes;
         long freeBytes = unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes;
         return hasShare(principal, ownBytes, freeBytes)
+                && leavesReserve(principal, sagaReserve, ownBytes, freeBytes)
                 && (ownBytes <= capacity.reservedHeapBytes()
                         || hasHeapShare(principal, participantId, freeBytes - unappliedBytes))
                 && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
@@ -261,7 +271,16 @@ public final class CapacityGuard {
                 && !hasShare(principal, RECENT_ACCOUNTS_DIVISOR * recentBytes, freeBytes)
                 // Otherwise the heap is as large as the sizing rule demands.
                 && findMaxAccountBytes() >= freeBytes;
-        return exceedsGrowthLimit ? createMemoryProblem("accounts") : checkAccount(principal, participantId);
+        return exceedsGrowthLimit
+                        || !leavesReserve(principal, accountReserve, getAccountBytes(participantId), freeBytes)
+                ? createMemoryProblem("accounts")
+                : checkAccount(principal, participantId);
+    }
+
+    private boolean leavesReserve(Principal principal, HeapReserve reserve, long ownBytes, long freeBytes) {
+        return !context.getRules().reservesHeapForLightParticipants()
+                || principal.isOperator()
+                || reserve.allowsGrowth(ownBytes, freeBytes, capacity.reservedHeapBytes() / LIGHT_RESERVE_DIVISOR);
     }
 
     private long findMaxAccountBytes() {

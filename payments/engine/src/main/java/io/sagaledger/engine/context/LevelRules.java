@@ -243,6 +243,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether the last part of the heap is kept for the participants that use little of it. */
+    public boolean reservesHeapForLightParticipants() {
+        return isAtLeast(LEVEL_4);
+    }
+
     /** Returns whether the notices for a credit endpoint count against the payers' participants that caused them. */
     public boolean chargesNoticesToPayers() {
         return isAtLeast(LEVEL_4);

@@ -114,7 +114,7 @@ public final class MachineState {
         awaitedPeers = new AwaitedPeers(context);
         legs = new LegTracker(context, groups, groupOutbox, awaitedPeers);
         collectedFees = new CollectedFees(context);
-        capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, notices);
+        capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups);
         quotaPools = new QuotaPools(context, settings);
         recentUpdates = new RecentUpdates(context);
