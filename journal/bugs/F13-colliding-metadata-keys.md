@@ -58,3 +58,5 @@ It now stays a part, and the parts are then posted one at a time, with the backo
 
 Isolating a refused line takes several posts, and it is then repeated until its deadline. An endpoint that accepts few posts can lack the capacity for that. At 10 posts per second, 67 of 1,125 valid payments still expired on a real cluster, against 123 before; at 50 none did.
 `EndpointQueueTest.deliversValidCallsInTimeBesideRefusedOnesToAnEndpointWithAVeryLowRate` is expected to fail.
+
+Repeating the isolated lines only every 2 s after a 429 was tried and dropped. In that test's model, the queue kept up at 6 posts per second and not at 5, with and without the change.
