@@ -7,22 +7,27 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -156,29 +161,63 @@ class CommittedGroupRecoveryTest {
     /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */
     @Test
     void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
-        assertAtomicAfterRestrictingThePayer(AccountStatus.FROZEN);
+        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
     }
 
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysARestartedLegWhosePayerWasClosedAfterTheCommit() {
-        assertAtomicAfterRestrictingThePayer(AccountStatus.CLOSED);
+        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
     }
 
-    private void assertAtomicAfterRestrictingThePayer(AccountStatus status) {
-        Runnable payerRollback = cluster.prepareRollback(1);
-        TransferId id = fixture.startGroup("key", LEGS);
-        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+    @ParameterizedTest
+    @CsvSource({"9,0", "0,9"})
+    void paysARestartedLegThatExceedsALaterLimit(long perTransferLimit, long dailyLimit) {
+        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], null, new Limits(perTransferLimit, dailyLimit)));
 
+        assertThat(cluster.getAccount(PAYERS[1]).dailyUsed()).isEqualTo(10);
+    }
+
+    @Test
+    void paysARestartedLegOnAShardWithoutCapacity() {
+        assertAllLegsPaidAfter(
+                new SetCapacity(1, new ShardCapacity(ShardCapacity.UNLIMITED_BYTES, 0, 0, Long.MAX_VALUE)));
+    }
+
+    /** The coordinator repeats the opening before shard 2 has reported the credit of the first leg. */
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysARestartedLegOfAFrozenPayerAfterTheCoordinatorHasLostTheCommit() {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[2], 20, PAYERS[1], PAYEES[1], 10);
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        fixture.awaitOutcome(id);
+        fixture.forceRecovery(0, coordinatorRollback);
         fixture.forceRecovery(1, payerRollback);
-        cluster.submitRequest(new UpdateAccount(PAYERS[1], status, null, UpdateAccount.ANY_VERSION));
+        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+
         fixture.resumeChannels(0, 1);
+        fixture.deliverMessagesBetween(0, 1);
+        fixture.resumeChannels(0, 2);
         fixture.resumeChannels(1, 2);
 
         fixture.awaitOutcome(id);
         fixture.assertNothingOpen();
         List<Long> balances = fixture.listBalances(PAYEES);
-        assertAll(() -> assertThat(balances).isIn(List.of(20L, 0L, 10L), List.of(0L, 0L, 0L)));
+        assertAll(() -> assertThat(balances).containsExactly(0L, 10L, 20L));
+    }
+
+    /** Applies {@code restriction} to shard 1 after it has lost the second leg, and before it learns the commit. */
+    private void assertAllLegsPaidAfter(Request restriction) {
+        Runnable payerRollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+
+        fixture.forceRecovery(1, payerRollback);
+        assertThat(cluster.submitRequest(restriction) instanceof Response.Problem).isFalse();
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        assertAllLegsPaid(id);
     }
 
     /** A committed leg is credited to a closed payee, but its restart precedes the repeated decision. */

@@ -56,7 +56,9 @@ final class GroupBranches {
         if (retriesLostGroup) {
             closeEarlierBranches(group);
         }
-        Reason refusal = request.abortReason() != null ? request.abortReason() : abortWithoutCapacity(request);
+        // A committed group ignores an abort request, and its coordinator's checkGroup has bounded its demand here.
+        Reason refusal =
+                committed || request.abortReason() != null ? request.abortReason() : abortWithoutCapacity(request);
         List<Branch.Side> sides = new ArrayList<>();
         Response.Transfer firstLeg = null;
         for (GroupLeg leg : request.legs()) {

@@ -20,14 +20,18 @@ public final class CheckPayerStep {
 
     private CheckPayerStep() {}
 
-    /** Checks a committed leg that starts again. A freeze or suspension does not stop a leg after its commit. */
+    /** Checks only that the payer can hold a committed leg that starts again. No status, suspension or limit stops a leg after its commit. */
     public static StepResult checkCommittedLeg(Saga leg, StepContext context) {
-        Reason refusal = findRefusal(leg, context, true);
-        if (refusal == null) {
-            // A payee's endpoint has approved in the lost entries, and expects its notice.
-            leg.markApprovalRequested(ApprovalRole.PAYEE);
+        Account payer = context.getAccount(leg.getPayer());
+        if (leg.getHeldAmount() > payer.getBalance()) {
+            return StepResult.ofCheck(Reason.INSUFFICIENT_FUNDS);
         }
-        return StepResult.ofCheck(refusal);
+        if (!payer.hasHeldCapacity(leg.getHeldAmount())) {
+            return StepResult.ofCheck(Reason.CAPACITY_EXCEEDED);
+        }
+        // A payee's endpoint has approved in the lost entries, and expects its notice.
+        leg.markApprovalRequested(ApprovalRole.PAYEE);
+        return StepResult.Progress.DONE;
     }
 
     static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
