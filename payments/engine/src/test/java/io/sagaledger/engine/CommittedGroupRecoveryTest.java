@@ -331,10 +331,33 @@ class CommittedGroupRecoveryTest {
         assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 0L);
     }
 
-    /** The retry's first leg completes from its surviving credit, and the second one starts after the deadline. */
     @Test
-    @ExpectedToFail(value = "F150", withExceptions = MultipleFailuresError.class)
     void paysNoLegOfARetryThatStartsAfterTheDeadline() {
+        TransferId id = startPartlyPaidRetry();
+        cluster.advanceTime(DOWNTIME_MILLIS);
+        cluster.expireSagas();
+
+        Response.GroupStatus group = fixture.awaitOutcome(id);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 0L, 20L);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 1_000L, 1_000L);
+        assertThat(group.reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        assertThat(fixture.listLegs(group).getLast().reason()).isEqualTo(Reason.EXPIRED);
+    }
+
+    @Test
+    void commitsARetryWhoseLegWasReadyBeforeTheDeadline() {
+        TransferId id = startPartlyPaidRetry();
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        cluster.advanceTime(DOWNTIME_MILLIS);
+        cluster.expireSagas();
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(0L, 10L, 20L);
+    }
+
+    /** The retry's first leg completes from its surviving credit. The second one has not started on the recovered shard 1. */
+    private TransferId startPartlyPaidRetry() {
         long[] terms = {PAYERS[0], PAYEES[2], 20, PAYERS[1], PAYEES[1], 10};
         Runnable coordinatorRollback = cluster.prepareRollback(0);
         Runnable payerRollback = cluster.prepareRollback(1);
@@ -344,15 +367,7 @@ class CommittedGroupRecoveryTest {
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(0, 2);
         fixture.resumeChannels(1, 2);
-
-        TransferId id = fixture.startGroup("key", terms);
-        cluster.advanceTime(DOWNTIME_MILLIS);
-        cluster.expireSagas();
-
-        fixture.awaitOutcome(id);
-        fixture.assertNothingOpen();
-        List<Long> balances = fixture.listBalances(PAYEES);
-        assertAll(() -> assertThat(balances).containsExactly(0L, 0L, 20L));
+        return fixture.startGroup("key", terms);
     }
 
     private void approveCalls(int shard) {

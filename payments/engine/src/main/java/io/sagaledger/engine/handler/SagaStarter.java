@@ -31,6 +31,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -194,6 +195,10 @@ final class SagaStarter {
             engine.startWithCheck(leg, CheckPayerStep::checkCommittedLeg, Step.Name.COMMIT);
         } else if (!leg.getState().isTerminal()) {
             engine.runSaga(leg);
+            if (leg.getState() == TransferState.HELD && state.context.getTimeMillis() >= leg.getDeadlineMillis()) {
+                // Only a leg that may have voted starts after its deadline. This request precedes its late vote.
+                state.legs.requestExpiry(leg);
+            }
         }
         return null;
     }
