@@ -11,6 +11,9 @@ public final class Generations {
     /** A recovery's first term is in the lower half of a block of this size, or in the upper half if it was forced. Elections add a few. */
     private static final long TERM_BLOCK_SIZE = 128;
 
+    /** Exceeds the elections that usually precede a generation's first entry. A generation that needs more counts as possibly forced. */
+    private static final long MAX_ELECTION_COUNT = 7;
+
     private Generations() {}
 
     /** Returns whether an entry of {@code term} that follows one of {@code previousTerm} starts a generation, whose id is {@code term}. */
@@ -32,5 +35,10 @@ public final class Generations {
     /** Returns whether {@code generation} may lack committed entries without any rollback. The result is arbitrary for one that 0.3.0 started. */
     public static boolean isForced(long generation) {
         return generation % TERM_BLOCK_SIZE >= TERM_BLOCK_SIZE / 2;
+    }
+
+    /** Like {@link #isForced}, but also true for the terms that an unforced recovery of this release is unlikely to reach, as most of 0.3.0's are. */
+    public static boolean mayBeForced(long generation) {
+        return generation % TERM_BLOCK_SIZE > MAX_ELECTION_COUNT;
     }
 }

@@ -213,7 +213,8 @@ class CommittedGroupRecoveryTest {
         fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
 
         fixture.forceRecovery(1, payerRollback);
-        assertThat(cluster.submitRequest(restriction) instanceof Response.Problem).isFalse();
+        assertThat(cluster.submitRequest(restriction) instanceof Response.Problem)
+                .isFalse();
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(1, 2);
 

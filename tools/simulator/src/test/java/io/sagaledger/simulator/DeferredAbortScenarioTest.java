@@ -179,6 +179,26 @@ class DeferredAbortScenarioTest {
         assertThat(scenario.executeTransfer("s3n1", request).capturedAmount()).isEqualTo(300);
     }
 
+    /** One site stays away, so the rebooted nodes start an unforced generation. */
+    @Test
+    void releasesHoldsAfterARebootAtLevel3WhileThePayeesShardIsUnreachable() {
+        startCluster(FeatureLevel.LEVEL_3);
+        long payer = scenario.createAccount(0);
+        scenario.executeTransfer("s1n1", scenario.createHold(payer, scenario.createAccount(5), 400, 5_000));
+        scenario.runFor(SECOND);
+        scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
+        scenario.getNode("s5n1").crashProcess();
+        List<SimulatedNode> rebooted = scenario.getNodes("s1n1", "s2n1", "s3n1", "s4n1");
+        rebooted.forEach(SimulatedNode::losePower);
+        rebooted.forEach(SimulatedNode::startProcess);
+
+        scenario.runFor(20 * SECOND);
+
+        assertThat(Generations.startsGeneration(0, scenario.getStatus("s3n1", 0).epoch()))
+                .isTrue();
+        assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
     private void startCluster(int featureLevel) {
         scenario = new Scenario(
                 3, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, featureLevel));

@@ -79,7 +79,7 @@ public record ChannelPosition(
     /** A position has only the newest generation, so any earlier one within the same suspension counts as forced. */
     public boolean mayFollowForcedRecovery(ChannelReconciler reconciler) {
         return generation > 0
-                && (Generations.isForced(generation) || reconciler.countGenerationsSince(divergenceMillis) > 1);
+                && (Generations.mayBeForced(generation) || reconciler.countGenerationsSince(divergenceMillis) > 1);
     }
 
     private boolean contradictsSender(ChannelPosition sender) {

@@ -33,7 +33,12 @@ final class ReconciliationGuard {
                     getReconciler().defersAborts()
                             ? getReconciler().isAwaited(peer)
                             : suspensions.getPosition(peer).mayFollowForcedRecovery(getReconciler()));
-            unreconciledPeers.set(peer, requiredPeers.get(peer) || generation == epoch);
+            // Below level 4, 0.3.0 can have forced a generation that looks unforced.
+            unreconciledPeers.set(
+                    peer,
+                    requiredPeers.get(peer)
+                            || generation == epoch
+                            || !getReconciler().defersAborts());
         }
         firstDeadlineMillisByPeer =
                 unreconciledPeers.isEmpty() ? new long[0] : getReconciler().findFirstDependentDeadlines(generation);
