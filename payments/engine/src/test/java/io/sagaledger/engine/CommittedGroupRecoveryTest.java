@@ -137,25 +137,60 @@ class CommittedGroupRecoveryTest {
         assertAllLegsPaid(id);
     }
 
-    /** The coordinator has aborted the retry of a lost group on the same evidence. */
+    /** Only the group number in the credit tells it from one of an attempt that the coordinator's earlier generation has lost. */
     @Test
-    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows() {
+        TransferId id = loseAllButTheCreditOfAPossibleRetry();
+
+        resumeAllChannels();
+
+        assertAllLegsPaid(id);
+    }
+
+    @Test
+    void commitsAPossibleRetryWhoseCreditedLegCannotBeDebited() {
+        TransferId id = loseAllButTheCreditOfAPossibleRetry();
+        cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
+
+        resumeAllChannels();
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        fixture.assertNothingOpen();
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
+        assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 5L, 1_000L);
+    }
+
+    /** The branch of shard 1 is closed, so only the record of its restarted leg shows the commit. */
+    @Test
+    void commitsAPossibleRetryAgainAfterAnotherRecoveryOfItsCoordinator() {
+        TransferId id = loseAllButTheCreditOfAPossibleRetry();
+        Runnable coordinatorRollback = cluster.prepareRollback(0);
+        resumeAllChannels();
+        fixture.assertNothingOpen();
+
+        fixture.forceRecovery(0, coordinatorRollback);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(0, 2);
+
+        assertAllLegsPaid(id);
+    }
+
+    /** Completes a group after a generation of shard 0. Then shard 0 loses the commit, and shard 1 the whole second leg. */
+    private TransferId loseAllButTheCreditOfAPossibleRetry() {
         cluster.prepareRollback(0).run();
         Runnable payerRollback = cluster.prepareRollback(1);
         TransferId id = fixture.startGroup("key", LEGS);
         Runnable coordinatorRollback = cluster.prepareRollback(0);
         fixture.awaitOutcome(id);
-
         fixture.forceRecovery(0, coordinatorRollback);
         fixture.forceRecovery(1, payerRollback);
+        return id;
+    }
+
+    private void resumeAllChannels() {
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(0, 2);
         fixture.resumeChannels(1, 2);
-
-        fixture.assertNothingOpen();
-        List<Long> balances = fixture.listBalances(PAYEES);
-        assertAll(() -> assertThat(balances).containsExactly(20L, 0L, 10L));
     }
 
     /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */

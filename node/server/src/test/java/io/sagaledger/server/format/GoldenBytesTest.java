@@ -153,6 +153,14 @@ class GoldenBytesTest {
     }
 
     @Test
+    void pinsTheCreditOfALeg() throws IOException {
+        GoldenFile golden = new GoldenFile("leg-credit-rows");
+        createAppender(golden, FeatureLevel.LATEST, "Entry.CREDIT")
+                .appendLegCredit(createAccount(), 25, new TransferId(1, 13, 14), 15);
+        golden.assertUnchanged();
+    }
+
+    @Test
     void pinsTheAuditLogRecord() throws IOException {
         GoldenFile golden = new GoldenFile("audit-log-records");
         createAppender(golden, FeatureLevel.LATEST, "OperatorWrite")

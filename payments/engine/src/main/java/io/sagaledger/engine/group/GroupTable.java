@@ -57,6 +57,10 @@ public final class GroupTable {
         return groupId.sequence() * context.getSharding().shardCount() + groupId.shard();
     }
 
+    int getCoordinatorShard(long groupNumber) {
+        return (int) (groupNumber % context.getSharding().shardCount());
+    }
+
     public UsageCounter getUsedBytes() {
         return usedBytes;
     }

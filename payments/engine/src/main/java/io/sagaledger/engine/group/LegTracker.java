@@ -81,6 +81,18 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
         }
     }
 
+    /**
+     * Returns whether a credit from {@code payerShard} to this shard stores its {@code groupNumber}. It can be the only proof of the commit
+     * of a group that its coordinator still has, unless two of the three shards are the same and so lose their entries together.
+     */
+    public boolean storesGroupNumber(long groupNumber, int payerShard) {
+        int coordinatorShard = table.getCoordinatorShard(groupNumber);
+        return context.getRules().defersAborts()
+                && payerShard != context.getShard()
+                && payerShard != coordinatorShard
+                && coordinatorShard != context.getShard();
+    }
+
     /** Runs on the payee's shard. Only a forced recovery can have removed the branch. */
     public void recordCredit(long groupNumber, long legKeyHash) {
         Branch branch = table.findBranch(groupNumber);

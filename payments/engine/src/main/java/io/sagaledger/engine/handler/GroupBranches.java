@@ -5,6 +5,7 @@ import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
 import io.sagaledger.engine.reconciliation.DeferredAborts;
+import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.reconciliation.UnconfirmedLegs;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -24,6 +25,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,7 @@ final class GroupBranches {
         Reason refusal =
                 committed || request.abortReason() != null ? request.abortReason() : abortWithoutCapacity(request);
         List<Branch.Side> sides = new ArrayList<>();
+        BitSet committedLegIndexes = new BitSet();
         Response.Transfer firstLeg = null;
         for (GroupLeg leg : request.legs()) {
             if (!isOwnAccount(leg.payer())) {
@@ -72,6 +75,7 @@ final class GroupBranches {
                 continue;
             }
             Saga saga = starter.createLeg(leg, details, request.deadlineMillis());
+            committedLegIndexes.set(leg.index(), LostDebits.hasCreditOfOwnGroup(saga, state));
             TransferId creditId = starter.runLeg(saga, refusal, committed);
             if (creditId != null) {
                 // The group lists the leg as missing, until a later retry debits it under this id.
@@ -89,7 +93,7 @@ final class GroupBranches {
             unconfirmedLegs.removeRetriedLegs(group);
         }
         if (state.context.getRules().defersAborts()) {
-            sides.replaceAll(GroupBranches::markAdoptedLeg);
+            sides.replaceAll(side -> committedLegIndexes.get(side.leg().index()) ? side : markAdoptedLeg(side));
         }
         Branch branch = Branch.create(group, request.participantId(), false, sides);
         // A branch that was refused as a whole takes no memory, because the refusal may be for lack of it.

@@ -175,6 +175,10 @@ final class SagaStarter {
                 !state.losses.isEmpty() && state.context.getRules().completesMissingDebits() && hasOriginalPayer(leg);
         Loss loss = mayRepeatDebit ? LostDebits.findOpenLoss(leg, state) : null;
         if (loss != null) {
+            if (LostDebits.hasCreditOfOwnGroup(leg, state)) {
+                // A reconciliation takes a record with this step for proof of the commit.
+                leg.setStep(Step.Name.COMMIT, state.context.getStamp());
+            }
             return LostDebits.completeOpenRetry(leg, state, engine) instanceof ApplyResult.Ready(Response.Problem _)
                     ? reportMissingLeg(leg, loss)
                     : null;

@@ -9,7 +9,9 @@ import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,14 @@ public final class CreditWindow {
 
     private static final int MAX_CREDIT_COUNT = 10_000;
 
-    /** A credit entry has no {@code transfer}. */
+    /** A credit entry has no {@code transfer}. {@code groupNumber} is 0 unless the entry stores it. */
     public record Credit(
-            TransferId id, long payee, @Nullable TransferRecord transfer, long amount, long timeMillis) {}
+            TransferId id,
+            long payee,
+            @Nullable TransferRecord transfer,
+            long amount,
+            long timeMillis,
+            long groupNumber) {}
 
     private final long startMillis;
     private final List<Credit> credits = new ArrayList<>();
@@ -47,8 +54,13 @@ public final class CreditWindow {
             AccountEntry entry = record.entry();
             if (entry.type() == AccountEntry.Type.CREDIT
                     && Objects.requireNonNull(entry.transferId()).shard() == payerShard) {
-                window.addCredit(
-                        new Credit(entry.transferId(), record.account(), null, entry.amount(), entry.timeMillis()));
+                window.addCredit(new Credit(
+                        entry.transferId(),
+                        record.account(),
+                        null,
+                        entry.amount(),
+                        entry.timeMillis(),
+                        EntryRecord.getGroupNumber(stored)));
             }
             return entry.timeMillis() < window.endMillis;
         });
@@ -77,7 +89,8 @@ public final class CreditWindow {
                             transfer.getPayee(),
                             transfer,
                             transfer.getCapturedAmount(),
-                            credit.timeMillis()));
+                            credit.timeMillis(),
+                            0));
                 }
             }
             return true;
@@ -87,6 +100,15 @@ public final class CreditWindow {
 
     public List<Credit> getCredits() {
         return credits;
+    }
+
+    /** Returns the group numbers that the credits store. */
+    public Map<TransferId, Long> getGroupNumbersByCreditId() {
+        Map<TransferId, Long> groupNumbers = new LinkedHashMap<>();
+        credits.stream()
+                .filter(credit -> credit.groupNumber() != 0)
+                .forEach(credit -> groupNumbers.put(credit.id(), credit.groupNumber()));
+        return groupNumbers;
     }
 
     /** Returns the time before which the window is complete. */

@@ -30,6 +30,11 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
         row[EntryRow.ID_KEY_HASH] = id == null ? 0 : id.keyHash();
     }
 
+    /** Returns the group number in the credit entry {@code record}, or 0. */
+    static long getGroupNumber(HistoryRecord record) {
+        return record.row().length > EntryRow.GROUP_NUMBER ? record.row()[EntryRow.GROUP_NUMBER] : 0;
+    }
+
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
         HistoryRecord record = history.readRecord(offset);

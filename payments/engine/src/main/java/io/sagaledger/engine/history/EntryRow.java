@@ -29,6 +29,11 @@ final class EntryRow {
     static final int ID_KEY_HASH = LAYOUT.addColumn();
     static final int WIDTH = LAYOUT.getColumnCount();
 
+    /** From level 4, the credit of a leg can end with the number of its group. */
+    static final int GROUP_NUMBER = LAYOUT.addColumn();
+
+    static final int LEG_CREDIT_WIDTH = LAYOUT.getColumnCount();
+
     private EntryRow() {}
 
     static int toRowType(AccountEntry.Type type) {

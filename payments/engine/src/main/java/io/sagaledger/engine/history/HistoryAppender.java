@@ -17,7 +17,7 @@ public final class HistoryAppender {
     private final MachineContext context;
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
-    private final long[] entryRow = new long[EntryRow.WIDTH];
+    private final long[] entryRow = new long[EntryRow.LEG_CREDIT_WIDTH];
     private final long[] transferRow = new long[StoredTransferRow.MAX_WIDTH];
 
     public HistoryAppender(MachineContext context, HistoryWriter history) {
@@ -36,10 +36,21 @@ public final class HistoryAppender {
 
     /** Records a change that {@code account} already reflects. Only an opening entry has no {@code id}. */
     public void appendEntry(Account account, AccountEntry.Type type, long amount, @Nullable TransferId id) {
+        setOrigin(account, id);
+        finishEntry(account, type, amount, EntryRow.WIDTH);
+    }
+
+    /** Like {@link #appendEntry}, for a credit that must prove the commit of the group with {@code groupNumber}. */
+    public void appendLegCredit(Account account, long amount, TransferId id, long groupNumber) {
+        setOrigin(account, id);
+        entryRow[EntryRow.GROUP_NUMBER] = groupNumber;
+        finishEntry(account, AccountEntry.Type.CREDIT, amount, EntryRow.LEG_CREDIT_WIDTH);
+    }
+
+    private void setOrigin(Account account, @Nullable TransferId id) {
         entryRow[EntryRow.ACCOUNT] = account.getId();
         entryRow[EntryRow.TIME_MILLIS] = context.getTimeMillis();
         EntryRecord.setTransferId(entryRow, id);
-        finishEntry(account, type, amount, EntryRow.WIDTH);
     }
 
     /** Records a terminal transfer and returns its offset. */

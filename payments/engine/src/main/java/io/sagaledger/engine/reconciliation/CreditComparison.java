@@ -21,9 +21,9 @@ final class CreditComparison {
     private CreditComparison() {}
 
     /** Returns the credits of the window {@code settled} that only one of the shards has. */
-    static List<Loss> findUnmatchedCredits(List<Loss> executedCredits, CreditWindow settled, HistoryReader history) {
+    static List<Loss> findUnmatchedCredits(PeerReport report, CreditWindow settled, HistoryReader history) {
         Map<CreditKey, Loss> executed = new LinkedHashMap<>();
-        for (Loss credit : executedCredits) {
+        for (Loss credit : report.credits()) {
             Losses.Transfer transfer = credit.transfer();
             if (transfer.timeMillis() < settled.getEndMillis()) {
                 executed.put(
@@ -46,7 +46,12 @@ final class CreditComparison {
                     history, credit.transfer().id(), credit.stateValue() - CreditWindow.TIME_MARGIN_MILLIS);
             unmatched.add(
                     transfer == null || transfer.getReason() != null
-                            ? new Loss(credit.transfer(), Loss.State.OPEN)
+                            ? new Loss(
+                                    credit.transfer(),
+                                    Loss.State.OPEN,
+                                    report.groupNumbersByCreditId()
+                                            .getOrDefault(credit.transfer().id(), 0L),
+                                    0)
                             : createMissingCredit(transfer)
                                     .withState(
                                             Loss.State.REPEATED,

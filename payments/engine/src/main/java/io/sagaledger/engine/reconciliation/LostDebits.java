@@ -97,6 +97,12 @@ public final class LostDebits {
                 : loss;
     }
 
+    /** Returns whether the new {@code leg} has a missing debit whose credit its own group made, and not an earlier attempt with the same key. */
+    public static boolean hasCreditOfOwnGroup(Saga leg, MachineState state) {
+        Loss loss = state.losses.isEmpty() ? null : findOpenLoss(leg, state);
+        return loss != null && loss.stateValue() == state.legs.getGroupNumber(leg);
+    }
+
     /** Returns whether this shard pays {@code leg}, and a reconciliation in progress can change a missing debit that the leg may retry. */
     public static boolean mayRetryReconcilingLoss(GroupLeg leg, MachineState state) {
         Sharding sharding = state.context.getSharding();

@@ -96,14 +96,15 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
             return _ -> new PeerReport(
-                            startMillis,
-                            END_OF_TIME,
-                            List.of(),
-                            Map.of(),
-                            settings,
-                            GroupCommits.NONE,
-                            List.of(),
-                            List.of())::toBytes;
+                    startMillis,
+                    END_OF_TIME,
+                    List.of(),
+                    Map.of(),
+                    settings,
+                    GroupCommits.NONE,
+                    List.of(),
+                    List.of(),
+                    Map.of())::toBytes;
         }
         Function<GroupWindow, GroupCommits> groupCommits = groups.describeCommits(peerShard);
         List<SequenceRange> lostSequences = state.losses.listLostSequences();
@@ -121,7 +122,8 @@ public final class PaymentReconciler implements ChannelReconciler {
                             null,
                             groupCommits.apply(groupWindow),
                             lostSequences,
-                            List.of())
+                            List.of(),
+                            window.getGroupNumbersByCreditId())
                     .toBytes();
         };
     }
@@ -180,12 +182,13 @@ public final class PaymentReconciler implements ChannelReconciler {
                     new PeerReport(
                                     startMillis,
                                     settled.getEndMillis(),
-                                    CreditComparison.findUnmatchedCredits(report.credits(), settled, history),
+                                    CreditComparison.findUnmatchedCredits(report, settled, history),
                                     report.sentFees(),
                                     null,
                                     groupFilter.apply(report.groupCommits(), history),
                                     List.of(),
-                                    missingLegIds)
+                                    missingLegIds,
+                                    Map.of())
                             .toBytes(),
                     settled.getEndMillis());
         };

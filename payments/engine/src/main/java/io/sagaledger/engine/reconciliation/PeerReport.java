@@ -7,6 +7,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings present in a report for the control shard, which may have lost changes
  * @param lostSequences in a description, those of the ids that the describing shard has lost
  * @param missingLegIds in findings, the ids of the {@link MissingLegs} records for those sequences
+ * @param groupNumbersByCreditId in a description, the group numbers that the entries of {@code credits} store
  */
 record PeerReport(
         long startMillis,
@@ -27,7 +29,8 @@ record PeerReport(
         @Nullable Settings settings,
         GroupCommits groupCommits,
         List<SequenceRange> lostSequences,
-        List<TransferId> missingLegIds) {
+        List<TransferId> missingLegIds,
+        Map<TransferId, Long> groupNumbersByCreditId) {
     static PeerReport readFrom(ByteReader reader, LevelRules rules) {
         return new PeerReport(
                 rules.repairsLosses() ? reader.readVarLong() : 0,
@@ -37,7 +40,16 @@ record PeerReport(
                 reader.readNullable(Settings::readFrom),
                 rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE,
                 reader.hasRemaining() ? reader.readList(SequenceRange::readFrom) : List.of(),
-                reader.hasRemaining() ? reader.readList(TransferId::readFrom) : List.of());
+                reader.hasRemaining() ? reader.readList(TransferId::readFrom) : List.of(),
+                reader.hasRemaining() ? readGroupNumbers(reader) : Map.of());
+    }
+
+    private static Map<TransferId, Long> readGroupNumbers(ByteReader reader) {
+        Map<TransferId, Long> groupNumbers = new LinkedHashMap<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            groupNumbers.put(TransferId.readFrom(reader), reader.readVarLong());
+        }
+        return groupNumbers;
     }
 
     static long readStartMillis(byte[] report) {
@@ -56,10 +68,16 @@ record PeerReport(
         writer.writeMap(sentFees, (total, target) -> target.writeVarLong(total));
         writer.writeNullable(settings, Settings::writeTo);
         groupCommits.writeTo(writer);
-        // Both lists are empty before level 4, whose reports end here.
-        if (!lostSequences.isEmpty() || !missingLegIds.isEmpty()) {
+        // The remaining components are empty before level 4, whose reports end here.
+        if (!lostSequences.isEmpty() || !missingLegIds.isEmpty() || !groupNumbersByCreditId.isEmpty()) {
             writer.writeList(lostSequences, SequenceRange::writeTo);
             writer.writeList(missingLegIds, TransferId::writeTo);
+        }
+        if (!groupNumbersByCreditId.isEmpty()) {
+            writer.writeList(groupNumbersByCreditId.entrySet(), (entry, target) -> {
+                entry.getKey().writeTo(target);
+                target.writeVarLong(entry.getValue());
+            });
         }
         return writer.toByteArray();
     }

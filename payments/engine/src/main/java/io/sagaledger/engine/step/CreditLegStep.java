@@ -41,7 +41,11 @@ public final class CreditLegStep implements RemoteAction {
         }
         TransferId id = request.getId(sourceShard);
         payee.creditFunds(request.getAmount());
-        context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), id);
+        if (context.legs().storesGroupNumber(request.getGroupNumber(), sourceShard)) {
+            context.history().appendLegCredit(payee, request.getAmount(), id, request.getGroupNumber());
+        } else {
+            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), id);
+        }
         context.legs().recordCredit(request.getGroupNumber(), id.keyHash());
         return request.createReply(0, null, payee.getParticipantId(), context.getStamp());
     }

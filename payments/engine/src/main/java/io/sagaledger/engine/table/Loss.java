@@ -18,7 +18,7 @@ import java.util.List;
 public record Loss(Losses.Transfer transfer, State state, long stateValue, int bookingCount) {
     /** The audit lists a loss until its money has moved. */
     public enum State implements Coded {
-        /** Waits for the operator or, if its debit is missing, for a retry. */
+        /** Waits for the operator or, if its debit is missing, for a retry. The value is the group number in its credit entry, or 0. */
         OPEN(1, true),
         /** The credit will be repeated when the channels resume. */
         REPEAT_PENDING(2, true),
