@@ -18,7 +18,7 @@ A marked leg is no proof, unless the group precedes all gaps of its shard and so
 
 ## Cost and limits
 
-The mark is a reserved value of an existing field. A group that started after an earlier generation of its shard counts as a possible retry. If only the credit of a wholly lost leg shows its commit, it falls under the limit of F86.
+The mark is a reserved value of an existing field. A group that started after an earlier generation of its shard counts as a possible retry. If only the credit of a wholly lost leg shows its commit, the [group number in that credit](F86-committed-group-is-aborted.md#fourth-attempt) decides.
 A retry that started before the upgrade was finalized has no marks.
 
 ## Tests

@@ -53,22 +53,35 @@ If a reset of the channels discards that request, the group expires at its deadl
 
 In `CommittedGroupRecoveryTest`, `paysARestartedLegWhosePayerWasFrozenAfterTheCommit`, `paysARestartedLegWhosePayeeWasClosedAfterTheCommit`, `paysARestartedLegToAClosedPayeeAfterTheCoordinatorHasLostTheCommit` and `paysAClosedPayeeOfALegThatLostItsVoteOnlyIfItsGroupIsCommitted` show it. It was not reproduced on real processes.
 
+## Fourth attempt
+
+Two cases that the third attempt left had expected failures. Level 4 has two more rules.
+
+| Rule | Why it is safe |
+|---|---|
+| A leg that starts from `OpenCommittedBranch` also ignores a closure of its payer, its limits and the shard's capacity. | A leg that kept its vote ignores them too. The leg still counts against the daily limit. The coordinator has bounded the heap that its open groups use on that shard. |
+| A leg's credit entry stores its group's number if the coordinator, the payer and the payee are on three shards. The reconciliation passes it to the missing debit. A leg that takes over a credit with its own group's number is not [marked as adopted](F141-adopted-leg-commits-retry.md), and its record has the `commit` step. | Only a committed group credits, and a retry has another number. With fewer than three shards, the credit survives only with its leg or with the commit, or the group is lost whole. |
+
+The second rule decides the case in which only the credit of a wholly lost leg shows the commit, and the coordinator has an earlier generation. Two cheaper rules had failed:
+
+- Counting every such credit as proof made four cases of `AwaitedGroupTest` pay a retry that its bank declines.
+- The credit's time and the group's start come from two log times, and a delayed credit of the first attempt can follow the retry's start.
+
+It costs one column in those credit entries, and one list in a reconciliation's report. All other entries keep their bytes. A confirmed closure or limit can be followed by the debit of a group that was committed before it.
+
+Tests, in `CommittedGroupRecoveryTest`, all of which failed before: `paysARestartedLegWhosePayerWasClosedAfterTheCommit`, `paysARestartedLegThatExceedsALaterLimit`, `paysARestartedLegOnAShardWithoutCapacity`,
+`paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows`, `commitsAPossibleRetryWhoseCreditedLegCannotBeDebited` and `commitsAPossibleRetryAgainAfterAnotherRecoveryOfItsCoordinator`.
+With an earlier generation of the coordinator, the first test of `RandomGroupRecoveryTest` failed 16 of 5,000 seeds without the second rule, and none with it.
+On real processes, that case ended partly paid in one run before the change, and fully paid in one after it. The first rule was not run on real processes.
+
 ## What remains
 
-**A leg that lost its vote is refused for another reason.** If its reservation is lost and its payer lacks the funds, no order of events pays it without an overdraft (`doesNotOverdrawThePayerOfARestartedLeg`).
-The other refusals are a choice, and apply until the leg's shard has learned the commit:
+**A leg that lost its vote is refused.** If its reservation is lost and its payer lacks the funds, no order of events pays it without an overdraft (`doesNotOverdrawThePayerOfARestartedLeg`). The same holds for a held amount that would reach 2^56.
 
-- A leg that starts again is refused for a closed payer, a limit that it now exceeds, or a shard without capacity.
-- If the coordinator has lost the commit too, such a leg is also refused for a frozen or suspended payer.
-- A bank declines what it had approved.
+If the coordinator has lost the commit too, it opens the branch as that of an undecided group. The leg then gets every check again, so a status, a suspension, a limit, a full shard or a bank that reverses its approval can refuse it.
+Its shard cannot tell it from a leg that never started, and reserving regardless would debit a frozen account for such a leg. Delaying the opening until every shard of the group has reported was not built:
+the opening is also how a payer's shard reports a surviving credit. `paysARestartedLegOfAFrozenPayerAfterTheCoordinatorHasLostTheCommit` is expected to fail.
 
-`paysARestartedLegWhosePayerWasClosedAfterTheCommit` is expected to fail.
+**The only trace of the commit is a credit without a group number**, and the coordinator has an earlier generation. That is a credit from before the finalization, one that another recovery has repeated, or one whose missing debit the operator has begun to book.
 
-**The only trace of the commit is the credit of a wholly lost leg, and the coordinator has an earlier generation.** The group can then be the retry of one that this generation lost, and the credit that of the first attempt
-([F141](F141-adopted-leg-commits-retry.md)). The coordinator never knew that attempt. The payer's shard has lost the leg's record, and a credit has its leg's key hash, which both attempts share, but no group id.
-
-- Counting the credit as proof was tried. `paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows` then passes, and four cases of `AwaitedGroupTest` pay a retry that its bank declines.
-- Comparing the credit's time with the group's start is no proof. They come from two log times that may differ by more than a group's timeout, and a delayed credit of the first attempt can follow the retry's start.
-- A group id in each leg's credit entry would decide it. That changes the entry's format, its archive and the reconciliation's report, and was not built.
-
-That test is expected to fail. In both cases the group says `lost_in_recovery`, and each leg's state is right.
+In both cases the group says `lost_in_recovery`, and each leg's state is right.

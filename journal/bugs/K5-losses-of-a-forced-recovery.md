@@ -53,6 +53,9 @@ That wait was built and withdrawn. A forced shard queried the control shard befo
 It kept the cap exact in that test, and passed the engine's other tests. It failed `ForcedRecoveryScenarioTest.declinesNoRetryOfAMissingDebitBeforeTheReconciliation`, which deposits on a forced shard while another shard is unreachable.
 By the argument above, no exact rule passes that scenario unchanged.
 
+Narrower rules were considered and not built. A wait only in currencies that have a pool, or that are near their cap, fails because one lost deposit can create the pool and recall everything. A wait only for large deposits fails because the borrower
+can have left less than any amount. A reserve that no recall takes would refuse deposits below the cap without any fault.
+
 ## A lost credit is listed instead of repeated (fixed)
 
 A shard remembered 65,536 accounts that were newer than its recent generations. Beyond that it could not tell the payee from a new account with its id, and refused the repetition. Rows are only
