@@ -199,8 +199,13 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
-    /** Returns whether a committed leg that has lost its vote is paid despite a later freeze, suspension or closure of its payee. */
+    /** Returns whether a committed leg that has lost its vote is paid despite a later restriction of its payer or payee. */
     public boolean paysRestrictedCommittedLegs() {
+        return isAtLeast(LEVEL_4);
+    }
+
+    /** Returns whether the credit entry of a leg can store its group's number, which proves the commit after a recovery has lost the leg. */
+    public boolean storesGroupNumbers() {
         return isAtLeast(LEVEL_4);
     }
 

@@ -87,7 +87,7 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
      */
     public boolean storesGroupNumber(long groupNumber, int payerShard) {
         int coordinatorShard = table.getCoordinatorShard(groupNumber);
-        return context.getRules().defersAborts()
+        return context.getRules().storesGroupNumbers()
                 && payerShard != context.getShard()
                 && payerShard != coordinatorShard
                 && coordinatorShard != context.getShard();
