@@ -7,11 +7,14 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
@@ -21,6 +24,7 @@ import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +57,51 @@ class ApprovalTest {
         assertThat(owner.machine.getStatistics())
                 .isEqualTo(new SagaStatistics(1, 0, 0, 0, 0, 1, 0, 1, 0, Long.MAX_VALUE));
         assertThat(owner.machine.isPending(owner.tasks.getFirst())).isFalse();
+    }
+
+    @Test
+    void marksAStaleVerdictAsDefinitiveOnlyIfItsEpochHasEndedWithoutADecision() {
+        TransferId undecided =
+                cluster.runSaga(createRequest("undecided", PAYEE, 100, false)).id();
+        TransferId approved =
+                cluster.runSaga(createRequest("approved", PAYEE, 100, false)).id();
+        TransferId declined =
+                cluster.runSaga(createRequest("declined", PAYEE, 100, false)).id();
+        cluster.runSaga(new SubmitVerdict(approved, true, 1));
+        cluster.runSaga(new SubmitVerdict(declined, false, 1));
+        cluster.changeOwners();
+
+        assertStaleEpoch(new SubmitVerdict(undecided, true, 1), true);
+        assertStaleEpoch(new SubmitVerdict(undecided, true, 3), false);
+        assertStaleEpoch(new SubmitVerdict(approved, true, 1), false);
+        assertStaleEpoch(new SubmitVerdict(declined, false, 1), false);
+        cluster.runSaga(new SubmitVerdict(undecided, true, 2));
+        assertStaleEpoch(new SubmitVerdict(undecided, true, 1), true);
+    }
+
+    @Test
+    void marksNoStaleVerdictAsDefinitiveAtLevel3() {
+        TestCluster released = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
+        released.createParticipant("bank", "https://bank.example/approvals");
+        released.createAccount(PAYER, "bank", 100);
+        TransferId id =
+                released.runSaga(createRequest("key", PAYEE, 100, false)).id();
+        released.changeOwners();
+
+        Response response = released.submitRequest(new SubmitVerdict(id, true, 1));
+
+        assertProblem(response, ErrorCode.STALE_EPOCH);
+        assertThat(response.isDefinitive()).isFalse();
+    }
+
+    /** Checks the response as the forwarding node decodes it. */
+    private void assertStaleEpoch(SubmitVerdict verdict, boolean expectedDefinitive) {
+        var writer = new ByteWriter();
+        cluster.submitRequest(bank, verdict).writeTo(writer);
+        Response response = ResponseCodec.readResponse(new ByteReader(writer.toByteArray()));
+
+        assertProblem(response, ErrorCode.STALE_EPOCH);
+        assertThat(response.isDefinitive()).isEqualTo(expectedDefinitive);
     }
 
     @Test

@@ -25,8 +25,17 @@ public sealed interface Response extends MachineResponse, View {
         ResponseCodec.writeResponse(this, writer);
     }
 
-    /** A refusal; {@code field} names the invalid field of the public request. */
-    record Problem(ErrorCode code, String detail, @Nullable String field) implements Response {
+    /**
+     * A refusal.
+     *
+     * @param field the invalid field of the public request
+     * @param definitive whether the shard has found that no attempt of the request had or can have an effect
+     */
+    record Problem(ErrorCode code, String detail, @Nullable String field, boolean definitive) implements Response {
+        public Problem(ErrorCode code, String detail, @Nullable String field) {
+            this(code, detail, field, false);
+        }
+
         public Problem(ErrorCode code, String detail) {
             this(code, detail, null);
         }
@@ -38,6 +47,11 @@ public sealed interface Response extends MachineResponse, View {
         @Override
         public boolean isKeyReused() {
             return code == ErrorCode.IDEMPOTENCY_KEY_REUSED;
+        }
+
+        @Override
+        public boolean isDefinitive() {
+            return definitive;
         }
     }
 

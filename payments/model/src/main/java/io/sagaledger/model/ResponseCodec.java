@@ -89,6 +89,9 @@ public final class ResponseCodec {
                 writer.writeCode(value.code());
                 writer.writeString(value.detail());
                 writer.writeNullableString(value.field());
+                if (value.definitive()) {
+                    writer.writeBoolean(true);
+                }
             }
             case Response.EntryPage value -> {
                 writer.writeList(value.entries(), AccountEntry::writeTo);
@@ -181,7 +184,10 @@ public final class ResponseCodec {
             case ACCOUNT -> readAccount(reader);
             case PROBLEM ->
                 new Response.Problem(
-                        reader.readCode(ErrorCode.CODES), reader.readString(), reader.readNullableString());
+                        reader.readCode(ErrorCode.CODES),
+                        reader.readString(),
+                        reader.readNullableString(),
+                        reader.hasRemaining() && reader.readBoolean());
             case ENTRY_PAGE ->
                 new Response.EntryPage(
                         reader.readList(AccountEntry::readFrom), reader.readVarLong(), reader.readBoolean());

@@ -12,6 +12,11 @@ public interface MachineResponse {
         return false;
     }
 
+    /** Returns whether this is a problem whose shard has found that no attempt of the request had or can have an effect. */
+    default boolean isDefinitive() {
+        return false;
+    }
+
     /** Writes the type code, the length and the fields. */
     void writeTo(ByteWriter writer);
 

@@ -249,10 +249,11 @@ public final class Router {
             if (reply instanceof Reply.Failed failed) {
                 failOver(failed);
             } else {
-                // Only a reused key refuses an earlier, interrupted attempt too.
+                // Only a reused key or a definitive problem refuses an earlier, interrupted attempt too.
                 boolean unknown = mayHaveApplied
                         && reply.isProblem()
-                        && !(reply instanceof Reply.Executed(MachineResponse response) && response.isKeyReused());
+                        && !(reply instanceof Reply.Executed(MachineResponse response)
+                                && (response.isKeyReused() || response.isDefinitive()));
                 callback.accept(unknown ? OUTCOME_UNKNOWN : reply);
             }
         }

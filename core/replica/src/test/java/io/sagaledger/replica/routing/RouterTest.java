@@ -117,7 +117,19 @@ class RouterTest implements LocalReplicas {
                         refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN));
     }
 
-    /** A verdict is such a decision, and its problem can be a stale epoch. */
+    @Test
+    void reportsADefinitiveProblemAfterAnInterruptedAttempt() {
+        Reply problem = new Reply.Executed(Stubs.createStub(MachineResponse.class, (method, _) -> switch (method) {
+            case "isProblem", "isDefinitive" -> true;
+            case "isKeyReused" -> false;
+            default -> "problem";
+        }));
+
+        assertThat(replyAfterInterruption(WorkClass.DECISION, Idempotency.NATURAL, problem))
+                .isSameAs(problem);
+    }
+
+    /** A stale verdict has such a problem if its transfer was decided in the verdict's epoch. */
     @Test
     @ExpectedToFail(value = "F194", withExceptions = MultipleFailuresError.class)
     void reportsTheProblemOfADecisionAfterAnInterruptedAttempt() {
@@ -132,6 +144,7 @@ class RouterTest implements LocalReplicas {
         return new Reply.Executed(Stubs.createStub(MachineResponse.class, (method, _) -> switch (method) {
             case "isProblem" -> true;
             case "isKeyReused" -> keyReused;
+            case "isDefinitive" -> false;
             default -> "problem";
         }));
     }

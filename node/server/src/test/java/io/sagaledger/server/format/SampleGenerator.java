@@ -81,6 +81,10 @@ public enum SampleGenerator {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return 0L;
         }
+        if (path.equals(".definitive")) {
+            // Release 0.3.0 has no such component, and DefinitiveProblemTest pins it.
+            return false;
+        }
         if (path.endsWith(".tokenChecksum")) {
             // Only a request has one, and PeerFormatTest pins it.
             return 0;

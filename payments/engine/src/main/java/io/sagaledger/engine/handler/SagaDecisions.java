@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -26,6 +27,7 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -163,15 +165,18 @@ final class SagaDecisions {
 
     ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {
         Principal principal = caller.principal();
-        Response.Problem staleEpoch = context.isStale(request.epoch())
-                ? new Response.Problem(
-                        ErrorCode.STALE_EPOCH,
-                        "epoch=" + request.epoch() + " is not the current epoch "
-                                + context.getStamp().epoch())
-                : null;
+        boolean stale = context.isStale(request.epoch());
+        long currentEpoch = context.getStamp().epoch();
+        boolean reportsDefinitive = context.getFeatureLevel() >= FeatureLevel.LEVEL_4;
         Validator validator = transfer -> {
             if (maySubmitVerdict(principal, request.role(), transfer)) {
-                return staleEpoch;
+                return stale
+                        ? new Response.Problem(
+                                ErrorCode.STALE_EPOCH,
+                                "epoch=" + request.epoch() + " is not the current epoch " + currentEpoch,
+                                null,
+                                reportsDefinitive && hasEpochEndedUndecided(request, transfer, currentEpoch))
+                        : null;
             }
             return transfer.isVisibleTo(principal)
                     ? createProblem(
@@ -213,6 +218,12 @@ final class SagaDecisions {
         }
         // An approved hold is still reported as approving until its payee is resolved.
         return TransferResults.awaitState(caller, saga, transferState -> transferState != TransferState.APPROVING);
+    }
+
+    /** A verdict that takes effect records its step with its own epoch, unless the step was recorded earlier. */
+    private static boolean hasEpochEndedUndecided(SubmitVerdict verdict, TransferRecord transfer, long currentEpoch) {
+        Stamp decision = transfer.findStep(verdict.role().getStep());
+        return verdict.epoch() < currentEpoch && (decision == null || decision.epoch() > verdict.epoch());
     }
 
     private static boolean maySubmitVerdict(Principal principal, ApprovalRole role, TransferRecord transfer) {
