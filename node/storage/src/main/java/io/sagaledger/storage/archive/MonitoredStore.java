@@ -31,6 +31,7 @@ public final class MonitoredStore extends ForwardingObjectStore {
     /** Long, because a probe can succeed on a path that fails every large upload. */
     private static final long FAILURE_LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
 
+    private final String clusterId;
     private final String markerPrefix;
     private final int node;
     private final Executor executor;
@@ -54,6 +55,7 @@ public final class MonitoredStore extends ForwardingObjectStore {
             LongSupplier monotonicNanos,
             Consumer<String> warningSink) {
         super(store);
+        this.clusterId = clusterId;
         markerPrefix = NodeArchive.formatMarkerPrefix(clusterId);
         this.node = node;
         this.executor = executor;
@@ -189,7 +191,7 @@ public final class MonitoredStore extends ForwardingObjectStore {
         // Repeating a request that has timed out would delay the failover.
         if (!isAnswer(error)
                 && !(error instanceof InterruptedIOException)
-                && new ReadDiagnosis(store, markerPrefix).isObjectUnreadable(key, offset, length)) {
+                && new ReadDiagnosis(store, clusterId).isObjectUnreadable(key, offset, length)) {
             return new ObjectDamagedException(formatUrl(key), error);
         }
         recordUnlessAnswered(error);

@@ -28,8 +28,6 @@ import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class MonitoredStoreTest {
     private static final int[] MEMBERS = {0, 1, 2};
@@ -142,7 +140,6 @@ class MonitoredStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F200", withExceptions = MultipleFailuresError.class)
     void keepsItsAccessAndReportsDamageIfAnUnreadableObjectHasOnlySmallSiblings() throws IOException {
         failReads("logs/1"::equals);
         store.putObject("logs/1", new byte[8000]);
@@ -154,6 +151,34 @@ class MonitoredStoreTest {
         assertAll(
                 () -> assertThat(error).isInstanceOf(ObjectDamagedException.class),
                 () -> assertThat(access).isEqualTo(ArchiveAccess.HEALTHY));
+    }
+
+    @Test
+    void reportsDamageIfTheOnlyLargeSiblingIsUnreadableToo() throws IOException {
+        failReads(key -> key.matches("logs/[12]"));
+        store.putObject("logs/1", new byte[8000]);
+        store.putObject("logs/2", new byte[8000]);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isInstanceOf(ObjectDamagedException.class);
+        assertThat(store.readObject("test/controls/8192")).isEqualTo(new byte[8192]);
+    }
+
+    @Test
+    void replacesAControlObjectOnlyIfItIsUnreadable() throws IOException {
+        store.putObject("logs/0", new byte[1]);
+        store.putObject("logs/1", new byte[8000]);
+        byte[] stored = objects.readObject("logs/1");
+        Arrays.fill(stored, 8, 24, (byte) 0);
+        objects.putObject("logs/1", stored);
+        String controlKey = "test/controls/8192";
+        objects.putObject(controlKey, new byte[8192]);
+
+        assertThatThrownBy(() -> store.readObject("logs/1")).isInstanceOf(ObjectDamagedException.class);
+        byte[] control = objects.readObject(controlKey);
+        assertThatThrownBy(() -> store.readObject("logs/1")).isInstanceOf(ObjectDamagedException.class);
+
+        // Each upload has its own salt.
+        assertThat(objects.readObject(controlKey)).isEqualTo(control);
     }
 
     @Test
