@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -364,6 +365,30 @@ class ContinuousBackupTest {
                 Files.move(directory.resolve(object.getFileName()), object);
             }
         }
+    }
+
+    @Test
+    void reportsNoCutThatNeedsALogObjectWithARemovedKey(@TempDir Path directory) throws Exception {
+        Path copy = directory.resolve("copy");
+        FileTrees.copyTree(archive.getObjectDirectory(), copy);
+        copyFormerHistory(copy);
+        String newKey = KeyRing.generateKeyLine();
+        Path keyFile = Files.writeString(directory.resolve("keys"), newKey + archive.readKeys());
+        new ArchiveReencryption("file://" + copy, keyFile).reencryptObjects(_ -> {});
+        Files.writeString(keyFile, newKey);
+        String[] command = {"archive", "status", "--archive=file://" + copy, "--key-file=" + keyFile};
+        assertThat(Main.executeCommand(command)).isZero();
+        List<String> keys = archive.listKeys().stream()
+                .filter(key -> key.matches("backup/logs/.*/shard-2/.*"))
+                .toList();
+
+        // A single one may overlap the object of another uploader.
+        for (String key : keys.subList(keys.size() / 2 - 1, keys.size() / 2 + 2)) {
+            Files.copy(
+                    archive.getObjectDirectory().resolve(key), copy.resolve(key), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertThat(Main.executeCommand(command)).isOne();
     }
 
     @Test

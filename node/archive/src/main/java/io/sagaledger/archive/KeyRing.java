@@ -116,6 +116,12 @@ public final class KeyRing {
         return listKeys().stream().filter(key -> key.getId() == id).findFirst();
     }
 
+    /** Returns whether these keys read every object that {@code other} reads. */
+    public boolean containsAll(KeyRing other) {
+        return other.listKeys().stream().allMatch(key -> findKey(key.getId()).isPresent())
+                && (acceptsUnencrypted() || !other.acceptsUnencrypted());
+    }
+
     boolean acceptsUnencrypted() {
         return lines.stream().anyMatch(Optional::isEmpty);
     }

@@ -29,6 +29,7 @@ public final class ArchiveCommand {
         try (var stores = new ObjectStoreCache(keyFile)) {
             ArchivedCut cut = selection.findCut(stores.getStore(url));
             cut.checkObjectsExist(stores::getStore, url);
+            cut.verifyLogs();
             System.out.printf(
                     "Cluster %s, with %d shards, can be restored with every write acknowledged before %s.%n",
                     cut.getClusterId(), cut.getShardCount(), cut.readTime());

@@ -250,6 +250,14 @@ public final class ArchivedCut {
         });
     }
 
+    /** Throws an error that names a log object that a restore needs and cannot read. A listing does not show which key an object has. */
+    public void verifyLogs() throws IOException {
+        BlockingTasks.runInParallel(catalogs.size(), REQUEST_THREAD_COUNT, shard -> {
+            catalogs.get(shard).verifyLog(chains.get(shard), cutNumber);
+            return shard;
+        });
+    }
+
     /** Replays the control shard in a temporary directory. */
     private Retention readRetention() throws IOException {
         var sharding = new Sharding(getShardCount());

@@ -78,6 +78,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final LongSupplier logClock;
     private final Topology topology;
     private final BackupManifest description;
+    private final KeyRemovalMonitor keyRemovals;
 
     private final Map<Integer, ShardJobs> jobsByShard = new ConcurrentHashMap<>();
     private final LongAdder uploadedBytes = new LongAdder();
@@ -85,6 +86,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final LongAdder failureCount = new LongAdder();
     private @Nullable String url;
     private @Nullable Target target;
+    private @Nullable BackgroundJob keyFileJob;
     /** The log time since which this node is the uploader of each shard. */
     private final Map<Integer, Long> roleStartMillisByShard = new ConcurrentHashMap<>();
     /** The last recovery points of ended roles. At the start of an outage, a role moves to nodes that have not noticed it yet, and returns. */
@@ -106,6 +108,7 @@ public final class ContinuousBackup implements AutoCloseable {
         this.threads = threads;
         this.stores = stores;
         this.logClock = logClock;
+        keyRemovals = new KeyRemovalMonitor(config.archive().keyFile(), logClock);
         ClusterIdentity cluster = config.cluster();
         topology = cluster.createInitialTopology();
         description = new BackupManifest(
@@ -140,6 +143,8 @@ public final class ContinuousBackup implements AutoCloseable {
             commonCutMillis = nowMillis - 1000 * computeUploadAgeSeconds(nowMillis);
         }
         if (target != null) {
+            // It also runs without a role, because the node can get one after a removal.
+            Objects.requireNonNull(keyFileJob).startIfIdle();
             startJobs(target, Set.copyOf(roleStartMillisByShard.keySet()));
         }
         // Other nodes upload these cuts if this one cannot open the archive.
@@ -162,6 +167,7 @@ public final class ContinuousBackup implements AutoCloseable {
         });
         for (int shard : shards) {
             ShardJobs jobs = jobsByShard.computeIfAbsent(shard, _ -> createShardJobs(currentTarget, shard));
+            jobs.uploader().setMinBaseMillis(keyRemovals.getLastRemovalMillis());
             jobs.logJob().startIfIdle();
             if (jobs.uploader().isActive() && !jobs.logJob().isFailing()) {
                 jobs.scrubJob().startIfIdle();
@@ -205,6 +211,12 @@ public final class ContinuousBackup implements AutoCloseable {
                         createPool("backup-base-", 1),
                         createPool("backup-scrub-", 1),
                         createPool("backup-history-", 1));
+                keyFileJob = new BackgroundJob(
+                        "check of the key file",
+                        target.logThreads(),
+                        MAX_LOG_RETRY_DELAY,
+                        failureCount,
+                        keyRemovals::pollKeyFile);
             } catch (IOException error) {
 
                 failureCount.increment();

@@ -124,6 +124,15 @@ final class ShardCatalog {
                 startIndex = index + 1;
             }
         }
+        return scanCutTimeMillis(chain, cutNumber, startIndex);
+    }
+
+    /** Reads the log objects that a replay of {@code chain} to {@code cutNumber} needs, or throws an error that names an unreadable one. */
+    void verifyLog(LogChain chain, long cutNumber) throws IOException {
+        scanCutTimeMillis(chain, cutNumber, 0);
+    }
+
+    private long scanCutTimeMillis(LogChain chain, long cutNumber, int startIndex) throws IOException {
         CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
         long skippedIndex = startIndex == 0
                 ? chain.base().index()

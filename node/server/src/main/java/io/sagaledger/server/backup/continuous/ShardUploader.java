@@ -92,6 +92,7 @@ final class ShardUploader {
     private volatile @Nullable ChainEnd chainEnd;
     private volatile @Nullable BackupPosition latestPosition;
     private volatile long recoveryPointMillis;
+    private volatile long minBaseMillis;
 
     /** The log time of the newest object that the scrub found lost. */
     private final AtomicLong lossMillis = new AtomicLong();
@@ -345,6 +346,11 @@ final class ShardUploader {
         lossMillis.accumulateAndGet(timeMillis, Math::max);
     }
 
+    /** Causes a new base, once the shard's log has reached {@code timeMillis}, if the newest one is older. That one's cuts stay restorable. */
+    void setMinBaseMillis(long timeMillis) {
+        minBaseMillis = timeMillis;
+    }
+
     boolean isBaseDue() {
         ChainEnd end = chainEnd;
         BackupPosition position = latestPosition;
@@ -354,6 +360,8 @@ final class ShardUploader {
         BaseName base = end.base;
         return base == null
                 || lacksFormerHistory(end, position)
+                || (base.timeMillis() < minBaseMillis
+                        && minBaseMillis <= position.applied().timeMillis())
                 || (base.equals(end.lostBase)
                         && history.mayReplace(base, position.applied().timeMillis()))
                 || end.logBytes.get()

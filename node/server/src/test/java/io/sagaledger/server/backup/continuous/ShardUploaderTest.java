@@ -135,6 +135,7 @@ class ShardUploaderTest {
 
         assertThat(ArchivedCut.findCut(store, null, null).readTime()).isEqualTo(time);
         assertThat(readLogIndexes()).containsExactly(2L, 3L);
+        ArchivedCut.findCut(store, null, null).verifyLogs();
     }
 
     @Test
@@ -148,8 +149,41 @@ class ShardUploaderTest {
     }
 
     @Test
+    void reportsNoCutThatNeedsAnAbandonedUploadWithARemovedKey() throws IOException {
+        String lateKey = rotateKeyDuringAbandonedUpload();
+
+        assertThatThrownBy(ArchivedCut.findCut(store, null, null)::verifyLogs).hasMessageContaining(lateKey);
+    }
+
+    @Test
+    void uploadsOneBaseThatNeedsNoAbandonedUploadAfterTheRemovalOfAKey() throws IOException {
+        rotateKeyDuringAbandonedUpload();
+
+        uploaders.getFirst().setMinBaseMillis(first.getEntries().getLast().timeMillis() + 1);
+        uploadShards();
+        assertThat(first.exportCount).isOne();
+        uploadCut(3);
+        Instant time = uploadCut(4);
+
+        ArchivedCut cut = ArchivedCut.findCut(store, null, null);
+        cut.verifyLogs();
+        assertThat(cut.readTime()).isEqualTo(time);
+        assertThat(first.exportCount).isEqualTo(2);
+    }
+
+    @Test
     @ExpectedToFail(value = "F201", withExceptions = MultipleFailuresError.class)
     void readsTheLogIfAnAbandonedUploadTakesEffectAfterAKeyRotation() throws IOException {
+        rotateKeyDuringAbandonedUpload();
+
+        // A restore of a cut that precedes the next base reads this log.
+        List<Long> indexes = new ArrayList<>();
+        Throwable error = catchThrowable(() -> indexes.addAll(readLogIndexes()));
+        assertAll(() -> assertThat(error).isNull(), () -> assertThat(indexes).containsExactly(2L, 3L));
+    }
+
+    /** Uploads two cuts and rotates the key. Then an abandoned upload replaces the first log object, whose key it returns. */
+    private String rotateKeyDuringAbandonedUpload() throws IOException {
         String oldLines = KeyRing.generateKeyLine() + "\n" + KeyRing.NO_ENCRYPTION;
         String newLine = KeyRing.generateKeyLine();
         Path keyFile = Files.writeString(directory.resolve("keys"), oldLines);
@@ -167,16 +201,11 @@ class ShardUploaderTest {
             encrypted.reencryptObject(object);
         }
         Files.writeString(keyFile, newLine);
-        List<Long> expectedIndexes = readLogIndexes();
-        for (Map.Entry<String, byte[]> upload : abandonedUploads.entrySet()) {
-            rawStore.putObject(upload.getKey(), upload.getValue());
-        }
-
-        // The command `archive status` prints this time, and `restore` reads the whole log.
+        assertThat(readLogIndexes()).containsExactly(2L, 3L);
+        String lateKey = abandonedUploads.keySet().iterator().next();
+        rawStore.putObject(lateKey, abandonedUploads.get(lateKey));
         assertThat(ArchivedCut.findCut(store, null, null).readTime()).isEqualTo(time);
-        List<Long> indexes = new ArrayList<>();
-        Throwable error = catchThrowable(() -> indexes.addAll(readLogIndexes()));
-        assertAll(() -> assertThat(error).isNull(), () -> assertThat(indexes).isEqualTo(expectedIndexes));
+        return lateKey;
     }
 
     /** Returns a store whose first upload times out, and is added to {@code abandonedUploads} instead of {@code target}. */
