@@ -22,4 +22,4 @@ Nodes that run 0.3.0 get no report, because they would take it for a latency his
 
 ## Tests
 
-`LogLeadReporterTest`.
+`LogLeadReporterTest`. One of its three tests fails for each of these changes: the receiver ignores reports, the wall time is sent, or older releases get reports. No test covers the schedule in `NodeReplicas` or the dispatch in `FrameDispatcher`.

@@ -9,7 +9,10 @@ It was found by a model acting as an independent tester. A segment had been uplo
 ## Fix
 
 It tests for released pages. Without a key file, the restored catalog omits the unreleased segments, which the new cluster's key cannot read. The backup has their pages, and
-the new cluster uploads them under its own id, as after any restore. There is no cost.
+the new cluster uploads them under its own id, as after any restore.
+
+The new cluster shares the source's archive under another key. On a real cluster, `archive reencrypt` therefore exited with 1 and named an object of the source, as it does for any clusters with different keys. Once the source's objects were removed, it
+exited with 0, and retries and a restore worked with only the new key. Skipping objects with an unknown key would be unsafe, because a key file that lacks a line looks the same.
 
 ## Test
 
