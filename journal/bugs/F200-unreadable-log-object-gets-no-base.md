@@ -29,7 +29,7 @@ One of the three smallest siblings must be readable. Otherwise a node that is de
 
 The cost is up to four more reads after a failure, and one upload of at most 8 MiB per size. The objects stay, because the scrub repeats a failed read every 2 s, and a bucket with versions would keep each deleted one.
 
-On a real cluster, an S3 mock answered 500 to every range with one byte of a shard's only segment. The segment was uploaded again, and left the nodes after 19 s.
+On a real cluster, an S3 mock answered 500 to every range with one byte of a shard's only segment. The segment was uploaded again, and left the nodes after 19 s; before the fix it was still there after 80 s. The script of F37 still passes, also with connections that close instead of hanging.
 
 ## Test
 

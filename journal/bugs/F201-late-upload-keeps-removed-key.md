@@ -21,7 +21,7 @@ A rename or an S3 request that its node has abandoned can still take effect afte
 
 The cost is one base per shard and rotation, and a read of the key file per second. `archive status` downloads the log since each base, which is up to 5,760 objects per shard at the default interval.
 
-On a real cluster, a log object was replaced by its copy with the old key between steps 3 and 4. Ten seconds later, both commands succeeded for the newest cut, and both failed for a cut before the new base.
+On a real cluster, a log object was replaced by its copy with the old key between steps 3 and 4. Ten seconds later, both commands succeeded for the newest cut, and both failed for a cut before the new base. Before the fix, `archive status` passed and `restore` failed for both cuts.
 
 ## What remains
 
