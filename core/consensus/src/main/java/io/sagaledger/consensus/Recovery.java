@@ -49,6 +49,7 @@ final class Recovery {
     private final RaftState state;
     private final NodeContext node;
     private final EntryDelivery delivery;
+    private final GenerationStart generationStart;
     private final Map<Integer, Message.RecoveryReply> replies = new TreeMap<>();
 
     private Phase phase = Phase.DISCOVER;
@@ -57,6 +58,9 @@ final class Recovery {
     private long phaseStartNanos;
     /** When the replies first formed a probable quorum, or 0. */
     private long probableSinceNanos;
+
+    /** When the recovery last had its quorum and waited only for the clock, or 0. */
+    private long clockWaitNanos;
 
     private @Nullable ForcedRecovery forced;
 
@@ -72,6 +76,7 @@ final class Recovery {
         this.state = state;
         this.node = state.node;
         this.delivery = delivery;
+        generationStart = new GenerationStart(state);
         enterPhase(Phase.DISCOVER);
     }
 
@@ -85,7 +90,7 @@ final class Recovery {
 
     boolean isBlocked() {
         return (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE)
-                && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS)
+                && node.time.hasElapsed(Math.max(phaseStartNanos, clockWaitNanos), BLOCKED_NANOS)
                 && node.time.hasElapsed(probableSinceNanos, STARTING_SITE_TIMEOUT_NANOS + BLOCKED_NANOS);
     }
 
@@ -170,6 +175,7 @@ final class Recovery {
             return;
         }
         replies.put(site, reply);
+        generationStart.recordReply(site);
         RecoveryQuorum quorum = evaluateQuorum(state.getDiskState());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
             probableSinceNanos = node.time.getNanos();
@@ -187,23 +193,13 @@ final class Recovery {
             enterPhase(Phase.PREPARE);
             return;
         }
-        if (quorum != RecoveryQuorum.COMPLETE) {
-            boolean mayLoseEntries = quorum == RecoveryQuorum.INSUFFICIENT || isForcedGenerationPending();
-            state.setTermAndVote(
-                    Generations.selectRecoveryTerm(state.getTerm(), node.clusterClock.getWallMillis(), mayLoseEntries),
-                    NodeIds.NONE);
+        if (quorum != RecoveryQuorum.COMPLETE && !generationStart.tryEnterTerm(quorum, replies.values())) {
+            clockWaitNanos = node.time.getNanos();
+            return;
         }
         targetProven = quorum != RecoveryQuorum.INSUFFICIENT;
         selectSource();
         enterPhase(Phase.FETCH);
-    }
-
-    /** Returns whether the term is that of a forced recovery whose generation has not committed, so that this recovery replaces it. */
-    private boolean isForcedGenerationPending() {
-        long knownTerm = Math.max(
-                state.generations.getCommittedId().term(),
-                state.generations.getLineage().getGeneration());
-        return Generations.startsGeneration(knownTerm, state.getTerm()) && Generations.isForced(state.getTerm());
     }
 
     /** Returns whether a majority with its disks knows of no newer generation, whose first term is on three disks. */

@@ -15,15 +15,57 @@ class GenerationOrderTest {
     private final TestNode staleNode = members.getLast();
 
     @Test
-    @ExpectedToFail(value = "F238", withExceptions = MultipleFailuresError.class)
     void keepsAForcedGenerationAfterOneMissedRecovery() {
         checkForcedRecoveryAfterReboots(1);
     }
 
     @Test
-    @ExpectedToFail(value = "F238", withExceptions = MultipleFailuresError.class)
     void keepsAForcedGenerationAfterMissedRecoveriesInQuickSuccession() {
         checkForcedRecoveryAfterReboots(4);
+    }
+
+    /** The clocks are an hour fast during one recovery, in which all nodes learn the term, and right afterwards. */
+    @Test
+    @ExpectedToFail(value = "F239", withExceptions = MultipleFailuresError.class)
+    void keepsAForcedGenerationWhileAllTermsAreAheadOfTheClock() {
+        members.forEach(node -> node.wallClockErrorMillis = 3_600_000);
+        staleNode.crashProcess();
+        rebootFourSites();
+        cluster.commitEntries(0, 5);
+        members.forEach(node -> node.wallClockErrorMillis = 0);
+        staleNode.startProcess();
+        cluster.runUntil(cluster::isConverged);
+
+        checkForcedRecoveryAfterReboots(2);
+    }
+
+    @Test
+    void jumpsTheTermOnceInARecoveryOfFourSites() {
+        staleNode.crashProcess();
+        rebootFourSites();
+
+        assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(5_000);
+
+        assertThat(members.getFirst().statuses.get(0).term()).isLessThan(cluster.getWallMillis() + 200);
+    }
+
+    @Test
+    void waitsForTheClockWithoutReportingABlockedRecovery() {
+        staleNode.crashProcess();
+        rebootFourSites();
+        cluster.commitEntries(0, 5);
+        long previousTerm = members.getFirst().statuses.get(0).term();
+        rebootFourSites();
+
+        long waitMillis = cluster.runUntil(() -> {
+            assertThat(members.subList(0, 4))
+                    .allMatch(node -> node.consensus.listBlockedRecoveries().isEmpty());
+            return cluster.findOwner(0) != NodeIds.NONE;
+        });
+
+        assertThat(waitMillis).isLessThan(22_000);
+        assertThat(members.getFirst().statuses.get(0).term())
+                .isBetween(previousTerm + 20_000, cluster.getWallMillis() + 200);
     }
 
     private void checkForcedRecoveryAfterReboots(int rebootCount) {
@@ -38,18 +80,19 @@ class GenerationOrderTest {
         forceRecoveryFromStaleNode();
         cluster.commitEntries(0, 5);
         cluster.runFor(1_000);
+        EntryId acknowledged = EntryId.of(staleNode.delivered.get(0));
         long forcedGeneration = staleNode.consensus.getGeneration();
 
         members.getFirst().startProcess();
         cluster.runFor(10_000);
 
-        int owner = cluster.findOwner(0);
+        List<LogEntry> keptEntries = staleNode.consensus.findCommittedEntries(0, 0, Long.MAX_VALUE);
         assertAll(
                 () -> assertThat(forcedGeneration).isGreaterThan(missedGeneration),
                 () -> assertThat(members)
                         .map(node -> node.fencedReplicas.size())
                         .containsExactly(1, 0, 0, 0, 0),
-                () -> assertThat(owner).isNotEqualTo(NodeIds.NONE));
+                () -> assertThat(keptEntries).map(EntryId::of).contains(acknowledged));
     }
 
     private void rebootFourSites() {
