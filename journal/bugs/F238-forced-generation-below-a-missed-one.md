@@ -15,6 +15,31 @@ Generations are ordered by their first term, `max(currentTerm + 20,000, wallMill
 - Each replica of one recovery jumped again from the term that it had just learned from the previous one, which added up to 60 s.
 - A recovery within 20 s of the previous one added the difference.
 
+The jump cannot simply be smaller. A difference of 10,000 between two entries' terms is what marks a generation in stored logs, and the other 10,000 cover elections that only absent sites know of.
+
+## Fix
+
+`GenerationStart` handles a jump that would put the term ahead of the clock:
+
+- A replica keeps the term if it has already jumped during this recovery, while the replying peers were in continuous contact, and no replying log has an entry of it. Every later commit then follows the start of a generation,
+  which is all that its own jump would achieve. A forced recovery shares only a term that is marked as forced.
+- Otherwise it waits until the clock has reached the new term, and does not count as blocked meanwhile.
+- If the current term is already more than 2 s ahead, it jumps at once as before, because that wait would have no bound.
+
+No quorum, frame or stored byte changes. A node of 0.3.0 still jumps by itself, and the others adopt its term.
+
+`ChannelState.applySuspension` also ignores a generation below the known one. It is unchanged: that comparison discards delayed messages, and is right when generations increase.
+Transfer ids and `LegTracker.mayHaveVoted` read the generation as a time after the lost entries, which it still is.
+
+## Cost
+
+A recovery that starts a generation within 20 s of the previous one waits for the rest of those 20 s. So does a replica that first hears a peer only after another's jump, unless three others recover first.
+
+## Runs on real processes
+
+The tester's script failed before the fix, with epochs 127 s ahead after two reboots and ten transfers lost. With the fix its setup cannot build up a lead, so a copy continued after three reboots.
+No epoch was ahead of the clock, only the returning node set its replicas aside, and all ten transfers survived.
+
 ## Tests
 
-`GenerationOrderTest` is expected to fail.
+`GenerationOrderTest`. Its two cases of missed recoveries failed before the fix. [F239](F239-forced-generation-while-terms-are-ahead.md) remains.
