@@ -49,6 +49,9 @@ Real processes ran with two sites killed and a preloaded library that slewed clo
 The cost is three native calls per update, ten times a second. And NTP's correction of an oscillator that is off by more than 500 ppm looks like a slew. If two sites are absent and another clock is wrong in the oscillator's direction,
 the estimate then moves by up to that tolerance, or follows that clock if it drifts away gradually.
 
+A model acting as an independent tester then showed that the fix had no effect if a slew of 8% began before the two sites failed. Their last samples count for 10 s, and are relative to the slewed clock. Together with the local sample they moved the estimate
+beyond that tolerance. The gain is now also removed from the samples of sites that are not heard (`ignoresAFastSlewThatStartedBeforeTwoSitesFailed`).
+
 ## What remains
 
 Three clocks show only their differences, so each case below has a twin with the same samples and another right answer. No rule is right in both, and the rule that is implemented keeps the twin exact.

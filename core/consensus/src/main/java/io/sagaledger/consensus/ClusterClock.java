@@ -195,11 +195,22 @@ final class ClusterClock {
         if (heardSites.length < QUORUM_SIZE - 1) {
             return slewedOffsetMillis;
         }
-        long unslewedOffsetMillis = slewedOffsetMillis - slewMeter.takeGainMillis();
+        long gainMillis = slewMeter.takeGainMillis();
+        long unslewedOffsetMillis = slewedOffsetMillis - gainMillis;
         boolean confirmed = Arrays.stream(heardSites)
                 .anyMatch(site -> Math.abs(siteOffsetMillis[site] - unslewedOffsetMillis)
                         <= MAX_UNSLEWED_DISTANCE_MILLIS + sampleErrorMillis[site]);
-        return confirmed ? unslewedOffsetMillis : slewedOffsetMillis;
+        if (!confirmed) {
+            return slewedOffsetMillis;
+        }
+        for (int site = 0; site < SITE_COUNT; site++) {
+            // The last samples of two absent sites and the local one would otherwise be a majority that moves with the
+            // slew.
+            if (time.hasElapsed(sampleNanos[site], Timeouts.FAILURE_NANOS)) {
+                siteOffsetMillis[site] -= gainMillis;
+            }
+        }
+        return unslewedOffsetMillis;
     }
 
     /**

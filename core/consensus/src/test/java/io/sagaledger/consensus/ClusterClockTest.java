@@ -96,6 +96,13 @@ class ClusterClockTest {
         assertExactLogTime(startThreeSitesWithDrift(-30_000));
     }
 
+    /** The last samples of the absent sites are relative to the slewed clock. */
+    @ParameterizedTest
+    @CsvSource({"-83333, 0", "83333, 0", "83333, 83333"})
+    void ignoresAFastSlewThatStartedBeforeTwoSitesFailed(long ownerRatePpm, long followerRatePpm) {
+        assertExactLogTime(startThreeSitesWithDrift(ownerRatePpm, followerRatePpm));
+    }
+
     @Test
     void ignoresTheSlewOfAnOwnerDuringItsIsolationWhileTwoSitesAreAbsent() {
         TestCluster cluster = startThreeSitesWithDrift(-30_000);
