@@ -175,6 +175,34 @@ class RestoredHistoryTest {
     }
 
     @Test
+    void keepsTheHistoryOfACopyAfterTheSourceHasDeletedTheOriginal() throws IOException {
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        RestoredCatalog copy = copyArchive();
+        expireSourceHistory(12, 4);
+
+        assertThat(copy.computeCatalog(catalog, exportMillis - 5_000, source.cluster::readTimeMillis)
+                        .bounds()
+                        .firstPage())
+                .isZero();
+        assertThat(copy.pinObjects(
+                        copy.computeCatalog(catalog, NO_CUTOFF, source.cluster::readTimeMillis), Long.MAX_VALUE))
+                .isEqualTo(catalog);
+    }
+
+    @Test
+    void omitsDeletedHistoryThatAnIncompleteCopyLacks() throws IOException {
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        RestoredCatalog copy = copyArchive();
+        source.getStore("copy").deleteObject(source.listKeys(".pages").get(2));
+        expireSourceHistory(12, 4);
+
+        assertThat(copy.computeCatalog(catalog, exportMillis - 5_000, source.cluster::readTimeMillis))
+                .isEqualTo(computeCatalog(exportMillis - 5_000));
+        assertThatThrownBy(() -> copy.computeCatalog(catalog, NO_CUTOFF, source.cluster::readTimeMillis))
+                .hasMessageContaining("has deleted the history");
+    }
+
+    @Test
     void listsTheSegmentsWithUnexpiredKeys() throws IOException {
         ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
         long requestCount = source.store.getRequestCount();
@@ -301,14 +329,21 @@ class RestoredHistoryTest {
         source.runSeconds(secondCount, ENTRIES_PER_SECOND);
     }
 
+    /** Returns the catalog of a restore from a copy of the present archive. */
+    private RestoredCatalog copyArchive() throws IOException {
+        for (String key : source.listKeys("")) {
+            source.getStore("copy").putObject(key, source.store.readObject(key));
+        }
+        return createRestoredCatalog("copy");
+    }
+
     private RestoredCatalog createRestoredCatalog() {
+        return createRestoredCatalog(ArchivingShard.URL);
+    }
+
+    private RestoredCatalog createRestoredCatalog(String url) {
         return new RestoredCatalog(
-                source::getStore,
-                ArchivingShard.URL,
-                TestCluster.CLUSTER_ID,
-                TestNode.SHARD,
-                allowsDeletedKeys,
-                warnings::add);
+                source::getStore, url, TestCluster.CLUSTER_ID, TestNode.SHARD, allowsDeletedKeys, warnings::add);
     }
 
     private ArchiveCatalog computeCatalog(long keyCutoffMillis) throws IOException {

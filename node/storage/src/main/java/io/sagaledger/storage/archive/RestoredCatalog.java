@@ -11,6 +11,7 @@ import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.TimeBounds;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -145,7 +146,32 @@ public final class RestoredCatalog {
 
     /** The source can have run after the backup. Its own pins protect the objects of its ancestors. */
     private long readDeletedPage(ArchiveCatalog catalog) {
-        return runInEachStore(catalog, sourceClusterId, HistoryDeletion::readExpiredPage);
+        long deletedPage = runInEachStore(catalog, sourceClusterId, HistoryDeletion::readExpiredPage);
+        return deletedPage > catalog.bounds().firstPage() ? excludeCopiedHistory(catalog, deletedPage) : deletedPage;
+    }
+
+    /** Lowers {@code deletedPage} to that of the current archive, if this is a copy that has all segments between the two. */
+    private long excludeCopiedHistory(ArchiveCatalog catalog, long deletedPage) {
+        String url = objects.currentUrl();
+        if (url == null) {
+            return deletedPage;
+        }
+        try {
+            long currentDeletedPage = objects.openDeletion(url, sourceClusterId).readExpiredPage();
+            List<ArchivedRange> missingSegments = objects.withLocations(catalog)
+                    .findUnlistedSegments(
+                            catalog,
+                            Math.max(currentDeletedPage, catalog.bounds().firstPage()),
+                            Math.min(deletedPage, catalog.bounds().releasedPage()));
+            return missingSegments.isEmpty() ? currentDeletedPage : deletedPage;
+        } catch (IOException | ArchiveException error) {
+            if (!(error instanceof ArchiveException failure && failure.isObjectLost())) {
+                warningSink.accept(
+                        "the history of shard=%d before page=%d is omitted, because cluster %s has deleted it and url=%s cannot be searched for a copy: %s"
+                                .formatted(objects.shard(), deletedPage, sourceClusterId, url, error));
+            }
+            return deletedPage;
+        }
     }
 
     private ArchiveCatalog omitDeletedHistory(ArchiveCatalog catalog, long deletedPage) throws IOException {

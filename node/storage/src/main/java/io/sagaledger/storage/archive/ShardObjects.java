@@ -16,6 +16,7 @@ import io.sagaledger.storage.history.PageBuffer;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.index.BucketIndex;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -208,6 +209,13 @@ record ShardObjects(
 
     /** Throws unless the pages from {@code firstPage} to before {@code endPage} have objects. It reads only those that the current store does not list. */
     void checkSegmentsExist(ArchiveCatalog catalog, long firstPage, long endPage) {
+        findUnlistedSegments(catalog, firstPage, endPage)
+                .forEach(segment -> readPages(segment, segment.endPage() - 1, 1));
+    }
+
+    /** Returns the segments from {@code firstPage} to before {@code endPage} that the current store does not list. */
+    List<ArchivedRange> findUnlistedSegments(ArchiveCatalog catalog, long firstPage, long endPage) {
+        List<ArchivedRange> unlistedSegments = new ArrayList<>();
         Map<String, Set<String>> keysByCluster = new HashMap<>();
         long page = firstPage;
         while (page < endPage) {
@@ -215,10 +223,11 @@ record ShardObjects(
             Set<String> keys =
                     keysByCluster.computeIfAbsent(segment.location().clusterId(), _ -> listKeysFrom(segment));
             if (!keys.contains(formatPagesKey(segment))) {
-                readPages(segment, segment.endPage() - 1, 1);
+                unlistedSegments.add(segment);
             }
             page = segment.endPage();
         }
+        return unlistedSegments;
     }
 
     private Set<String> listKeysFrom(ArchivedRange segment) {
