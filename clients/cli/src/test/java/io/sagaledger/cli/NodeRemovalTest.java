@@ -57,6 +57,8 @@ class NodeRemovalTest {
     private volatile Set<String> deadNodes = Set.of();
     private volatile int copiedShard = COPIED_SHARD;
     private volatile boolean shardBlocked;
+    private volatile int writeStatus = 200;
+    private String otherUrls = "";
     private final AtomicInteger forceRequestCount = new AtomicInteger();
 
     /** The index of the only response that lists no copy, as from a node whose revert is later overridden. */
@@ -200,6 +202,25 @@ class NodeRemovalTest {
         assertThat(destinationsByShard).isEmpty();
     }
 
+    /** The first node answers each write with {@code status}, or not at all for 0. The last node refuses connections. */
+    @ParameterizedTest
+    @CsvSource({
+        "undrain s1n1, 504, 4",
+        "undrain s1n1, 0, 4",
+        "undrain s1n1, 503, 1",
+        "move-shard 0 s1n1, 504, 4",
+        "move-shard 0 s1n1, 409, 1",
+        "add-node s1n4 --host=127.0.0.1 --api-port=7900, 504, 4",
+        "finalize-upgrade, 504, 4"
+    })
+    void exitsWith1OnlyIfNoAttemptCanHaveChangedTheCluster(String command, int status, int expectedExitCode) {
+        writeStatus = status;
+        server.createContext("/readyz", this::serveRequest);
+        otherUrls = ",http://127.0.0.1:" + deadSocket.getLocalPort();
+
+        assertThat(runCommand(command)).isEqualTo(expectedExitCode);
+    }
+
     private int runCommand(String command) {
         return runCommand(command, 0);
     }
@@ -208,13 +229,19 @@ class NodeRemovalTest {
         List<String> arguments = new ArrayList<>(List.of(("cluster " + command).split(" ")));
         arguments.addAll(List.of(
                 "--cluster=" + directory,
-                "--url=http://127.0.0.1:" + server.getAddress().getPort(),
+                "--url=http://127.0.0.1:" + server.getAddress().getPort() + otherUrls,
                 "--retry-timeout-s=" + retryTimeoutSeconds));
         return Main.executeCommand(arguments.toArray(String[]::new));
     }
 
     private void serveRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
+            if (writeStatus != 200 && !exchange.getRequestMethod().equals("GET")) {
+                if (writeStatus != 0) {
+                    exchange.sendResponseHeaders(writeStatus, -1);
+                }
+                return;
+            }
             Object body = switch (exchange.getRequestURI().getPath()) {
                 case "/v1/cluster/local" ->
                     Map.of(

@@ -4,6 +4,7 @@ import io.sagaledger.client.ApiUrls;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
+import io.sagaledger.client.admin.OutcomeUnknownException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class ClusterApi implements AutoCloseable {
 
     private final AdminClient admin;
     private final String scheme;
+    private boolean mayHaveChanged;
 
     ClusterApi(ClientConfig config) {
         admin = new AdminClient(config);
@@ -150,6 +152,11 @@ final class ClusterApi implements AutoCloseable {
         callNode(getUrl(node), "POST", "/local/force-recovery", Map.of("accept_data_loss", true), LocalState.class);
     }
 
+    /** Returns an {@link UnfinishedChangeException} if a request of this client has or may have changed the cluster, otherwise {@code failure}. */
+    IOException classifyFailure(IOException failure) {
+        return mayHaveChanged ? new UnfinishedChangeException(failure) : failure;
+    }
+
     @Override
     public void close() {
         admin.close();
@@ -157,7 +164,14 @@ final class ClusterApi implements AutoCloseable {
 
     private <T> T callAnyNode(String method, String path, Map<String, Object> body, Class<T> type)
             throws IOException, InterruptedException {
-        return admin.callAnyNode(createRequest(method, path, body), type);
+        try {
+            T result = admin.callAnyNode(createRequest(method, path, body), type);
+            mayHaveChanged |= !method.equals("GET");
+            return result;
+        } catch (IOException exception) {
+            mayHaveChanged |= exception instanceof OutcomeUnknownException;
+            throw classifyFailure(exception);
+        }
     }
 
     private <T> T callNode(URI url, String method, String path, Map<String, Object> body, Class<T> type)

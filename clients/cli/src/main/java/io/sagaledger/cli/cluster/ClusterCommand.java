@@ -124,7 +124,7 @@ public final class ClusterCommand {
             if (existing.isEmpty() || directory.findAddress(address.node()).isEmpty()) {
                 ClusterDirectory.Change change = directory.prepareNode(address);
                 client.putNode(address);
-                change.writeFiles();
+                writeFiles(client, change);
             }
         }
         printNextSteps(directory, address);
@@ -152,7 +152,7 @@ public final class ClusterCommand {
                 }
                 System.err.println("The address is unchanged, so it needs no confirmation: " + failure.getMessage());
             }
-            change.writeFiles();
+            writeFiles(client, change);
             printNextSteps(directory, address);
         }
     }
@@ -186,10 +186,8 @@ public final class ClusterCommand {
                         .toList());
             }
             client.removeNode(node);
-        } catch (MoveRunner.UnfinishedMoveException exception) {
-            return exception.reportFailure();
+            writeFiles(client, change);
         }
-        change.writeFiles();
         System.out.printf("%s is not in the cluster. Stop its process and delete its data directory.%n", node);
         return 0;
     }
@@ -223,8 +221,6 @@ public final class ClusterCommand {
                         .runMoves(moves);
                 System.out.printf("Moved %d replicas.%n", moves.size());
             }
-        } catch (MoveRunner.UnfinishedMoveException exception) {
-            return exception.reportFailure();
         }
         return 0;
     }
@@ -237,8 +233,6 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             new MoveRunner(client, 1, connection.createConfig().retryTimeout()).runMove(shard, destination);
-        } catch (MoveRunner.UnfinishedMoveException exception) {
-            return exception.reportFailure();
         }
         System.out.printf("Shard %d is on %s.%n", shard, destination);
         return 0;
@@ -410,6 +404,15 @@ public final class ClusterCommand {
             }
         }
         System.out.printf("%s is %s.%n", target, drained ? "drained" : "in service");
+    }
+
+    private static void writeFiles(ClusterApi client, ClusterDirectory.Change change)
+            throws IOException, GeneralSecurityException {
+        try {
+            change.writeFiles();
+        } catch (IOException exception) {
+            throw client.classifyFailure(exception);
+        }
     }
 
     private static boolean hasAddress(ClusterApi.Node node, NodeAddress address) {

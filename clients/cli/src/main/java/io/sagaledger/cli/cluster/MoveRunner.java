@@ -1,7 +1,6 @@
 package io.sagaledger.cli.cluster;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.server.command.RootCommand;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,21 +12,6 @@ import java.util.TreeMap;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
 final class MoveRunner {
-    /** A failure after a move was recorded, for which exit code 1 would claim that nothing changed. */
-    static final class UnfinishedMoveException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        private UnfinishedMoveException(IOException cause) {
-            super(cause.getMessage(), cause);
-        }
-
-        /** Prints the message, and returns the command's exit code. */
-        int reportFailure() {
-            System.err.println("error: " + getMessage());
-            return RootCommand.EXIT_OUTCOME_UNKNOWN;
-        }
-    }
-
     private final ClusterApi client;
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
@@ -58,7 +42,7 @@ final class MoveRunner {
             }
             awaitMoves(0);
         } catch (IOException exception) {
-            throw classifyFailure(exception);
+            throw client.classifyFailure(exception);
         }
     }
 
@@ -68,12 +52,8 @@ final class MoveRunner {
             startMove(shard, destination);
             awaitMoves(0);
         } catch (IOException exception) {
-            throw classifyFailure(exception);
+            throw client.classifyFailure(exception);
         }
-    }
-
-    private IOException classifyFailure(IOException exception) {
-        return probedDestinations.isEmpty() ? exception : new UnfinishedMoveException(exception);
     }
 
     /** A move back to the source deletes the destination's copy at once, so it must not replace a running voter with a dead one. */

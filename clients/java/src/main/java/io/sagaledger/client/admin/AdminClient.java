@@ -5,15 +5,20 @@ import io.sagaledger.client.ApiUrls;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.SagaledgerException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocking client of the operator's tools. Unlike {@link io.sagaledger.client.SagaledgerClient}, it can address one
@@ -46,10 +51,41 @@ public final class AdminClient implements AutoCloseable {
         transport = new AdminTransport(config);
     }
 
-    /** Sends an idempotent request to one node after another, until one gives a final answer or the retry timeout ends. */
+    /**
+     * Sends an idempotent request to one node after another, until one gives a final answer or the retry timeout ends.
+     *
+     * @throws OutcomeUnknownException if it fails, and any attempt of a write may have taken effect
+     */
     public <T> T callAnyNode(AdminRequest request, Class<T> resultType) throws IOException, InterruptedException {
         preferReadyNode();
-        return retryAcrossNodes(node -> callNode(node, request, resultType));
+        var unresolvedFailure = new AtomicReference<@Nullable IOException>();
+        try {
+            return retryAcrossNodes(node -> {
+                try {
+                    return callNode(node, request, resultType);
+                } catch (IOException exception) {
+                    if (!request.method().equals("GET") && mayHaveApplied(exception)) {
+                        unresolvedFailure.set(exception);
+                    }
+                    throw exception;
+                }
+            });
+        } catch (IOException exception) {
+            IOException unresolved = unresolvedFailure.get();
+            throw unresolved == null ? exception : new OutcomeUnknownException(unresolved);
+        }
+    }
+
+    private static boolean mayHaveApplied(@Nullable Throwable failure) {
+        return switch (failure) {
+            case null -> true;
+            case RefusedException refusal -> refusal.isOutcomeUnknown();
+            default ->
+                !(failure instanceof ConnectException
+                                || failure instanceof HttpConnectTimeoutException
+                                || failure instanceof CertificateException)
+                        && mayHaveApplied(failure.getCause());
+        };
     }
 
     /** A paused or isolated node would use up a request's whole timeout. Keeps the preference if no node is ready. */

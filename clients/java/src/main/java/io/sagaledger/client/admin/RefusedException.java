@@ -20,6 +20,10 @@ public final class RefusedException extends IOException {
                 || problem.getStatus() == HttpURLConnection.HTTP_FORBIDDEN;
     }
 
+    boolean isOutcomeUnknown() {
+        return problem.isOutcomeUnknown();
+    }
+
     /** The code {@code conflict} means that a concurrent change of the cluster map won. */
     boolean isRetryable() {
         return problem.isRetryable() || problem.getCode().equals("conflict");

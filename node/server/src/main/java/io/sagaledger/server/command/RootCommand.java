@@ -85,6 +85,9 @@ public final class RootCommand {
                 commandLine.getErr().println("error: " + exception.getMessage());
             default -> exception.printStackTrace(commandLine.getErr());
         }
+        if (exception instanceof CommandLine.IExitCodeGenerator generator) {
+            return generator.getExitCode();
+        }
         return exception instanceof IllegalArgumentException
                 ? CommandLine.ExitCode.USAGE
                 : CommandLine.ExitCode.SOFTWARE;
