@@ -36,7 +36,7 @@ A model acting as an independent tester showed that this cost also followed an o
 completed transfer. The wait without a timeout now applies only after a forced generation, or after two generations within one suspension, because the first may have been forced. Any other waits for 4 s, as in 0.3.0.
 A stored key is answered before the check. [F85](F85-unreconciled-peer-delays-timers.md) removes the remaining cost from level 4.
 
-A generation that a node of 0.3.0 started does not record whether it was forced; see [F214](F214-upgraded-owner-misreads-forced-generation.md). `releasesHoldsAfterAReboot...`, `freezesAnAccountAfterAReboot...` and
+A generation that a node of 0.3.0 started does not record whether it was forced; see [F216](F216-upgraded-owner-misreads-forced-generation.md). `releasesHoldsAfterAReboot...`, `freezesAnAccountAfterAReboot...` and
 `answersTheRetryOfACompletedTransfer...` failed before this change, and `completesCreditedTransferAfterAForcedRecoveryAndAReboot` guards the case of two generations.
 
 ## Tests

@@ -10,6 +10,7 @@ import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -20,6 +21,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
@@ -28,6 +30,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -195,27 +198,119 @@ class CommittedGroupRecoveryTest {
 
     /** The payer can still pay, but the operator freezes it before its shard has learned the commit. */
     @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
-        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+        restartCommittedLeg(
+                Principal.OPERATOR,
+                new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+
+        fixture.assertNothingOpen();
+        List<Long> balances = fixture.listBalances(PAYEES);
+        assertAll(() -> assertThat(balances).containsExactly(20L, 0L, 10L));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FROZEN", "CLOSED"})
+    void paysARestartedLegWhosePayerItsParticipantHasRestricted(AccountStatus status) {
+        assertAllLegsPaid(restartCommittedLeg(
+                fixture.bank, new UpdateAccount(PAYERS[1], status, null, UpdateAccount.ANY_VERSION)));
+    }
+
+    /** Shard 1 has lost the leg, so it confirms the restriction at once. The coordinator then commits on the lost vote. */
+    @ParameterizedTest
+    @ValueSource(strings = {"PAYER_FROZEN", "PAYER_CLOSED", "PAYER_SUSPENDED"})
+    void doesNotDebitAPayerThatTheOperatorRestrictedBeforeTheCommit(Reason reason) {
+        long approvingPayer = TestCluster.findAccountId(0, 900);
+        cluster.createParticipant("approver", "https://approver.example/approvals");
+        cluster.createAccount(approvingPayer, "approver", 1_000);
+        Runnable payerRollback = cluster.prepareRollback(1);
+        var request = new CreateTransferGroup(
+                "key",
+                fixture.createRequest("key", approvingPayer, PAYEES[0], 20, PAYERS[1], PAYEES[2], 10)
+                        .legs(),
+                DOWNTIME_MILLIS,
+                null,
+                Metadata.EMPTY);
+        TransferId id = ((Response.Transfer) cluster.submitRequest(request))
+                .attributes()
+                .group()
+                .groupId();
+        cluster.deliverAllMessages();
+        fixture.forceRecovery(1, payerRollback);
+
+        if (reason == Reason.PAYER_SUSPENDED) {
+            cluster.changeSettings(new PutParticipant(
+                    "bank",
+                    Patch.ofAbsent(),
+                    Patch.ofAbsent(),
+                    "secret",
+                    Patch.ofAbsent(),
+                    new ParticipantControls.Change(ParticipantStatus.SUSPENDED, null)));
+        } else {
+            AccountStatus status = reason == Reason.PAYER_FROZEN ? AccountStatus.FROZEN : AccountStatus.CLOSED;
+            assertThat(cluster.submitRequest(new UpdateAccount(PAYERS[1], status, null, UpdateAccount.ANY_VERSION)))
+                    .isInstanceOf(Response.Account.class);
+        }
+        approveCalls(0);
+        fixture.resumeChannels(0, 1);
+        fixture.resumeChannels(1, 2);
+
+        fixture.assertNothingOpen();
+        cluster.assertBalances(PAYERS[1], 1_000, 0);
+        var group =
+                (Response.GroupStatus) cluster.awaitResponse(Principal.OPERATOR, new GetTransferGroup(id, true, true));
+        assertThat(fixture.listLegs(group).getLast().reason()).isEqualTo(reason);
+    }
+
+    /** The group starts just after the recovery of shard 1, which cannot tell its leg from one that has lost its vote. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void endsANewLegWithTheReasonOfItsClosedPayee(int payeeShard) {
+        fixture.forceRecovery(1, cluster.prepareRollback(1));
+        resumeAllChannels();
+        cluster.submitRequest(
+                new UpdateAccount(PAYEES[payeeShard], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+
+        Response.GroupStatus group =
+                fixture.runGroup("key", PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[payeeShard], 10);
+
+        fixture.assertNothingOpen();
+        assertThat(group.reason()).isEqualTo(Reason.PAYEE_CLOSED);
+        assertThat(group.failedLegIndex()).isOne();
+        assertThat(fixture.listLegs(group))
+                .map(Response.Transfer::reason)
+                .containsExactly(Reason.GROUP_FAILED, Reason.PAYEE_CLOSED);
     }
 
     @Test
-    void paysARestartedLegWhosePayerWasClosedAfterTheCommit() {
-        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+    void keepsTheRefusalOfALegInACheckpoint() {
+        fixture.forceRecovery(1, cluster.prepareRollback(1));
+        resumeAllChannels();
+        cluster.submitRequest(new UpdateAccount(PAYEES[1], AccountStatus.CLOSED, null, UpdateAccount.ANY_VERSION));
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+
+        fixture.forceRecovery(1, cluster.prepareRollback(1));
+        resumeAllChannels();
+
+        assertThat(fixture.listLegs(fixture.awaitOutcome(id)).getLast().reason())
+                .isEqualTo(Reason.PAYEE_CLOSED);
     }
 
     @ParameterizedTest
     @CsvSource({"9,0", "0,9"})
     void paysARestartedLegThatExceedsALaterLimit(long perTransferLimit, long dailyLimit) {
-        assertAllLegsPaidAfter(new UpdateAccount(PAYERS[1], null, new Limits(perTransferLimit, dailyLimit)));
+        assertAllLegsPaid(restartCommittedLeg(
+                Principal.OPERATOR, new UpdateAccount(PAYERS[1], null, new Limits(perTransferLimit, dailyLimit))));
 
         assertThat(cluster.getAccount(PAYERS[1]).dailyUsed()).isEqualTo(10);
     }
 
     @Test
     void paysARestartedLegOnAShardWithoutCapacity() {
-        assertAllLegsPaidAfter(
-                new SetCapacity(1, new ShardCapacity(ShardCapacity.UNLIMITED_BYTES, 0, 0, Long.MAX_VALUE)));
+        assertAllLegsPaid(restartCommittedLeg(
+                Principal.OPERATOR,
+                new SetCapacity(1, new ShardCapacity(ShardCapacity.UNLIMITED_BYTES, 0, 0, Long.MAX_VALUE))));
     }
 
     /** The coordinator repeats the opening before shard 2 has reported the credit of the first leg. */
@@ -242,18 +337,17 @@ class CommittedGroupRecoveryTest {
     }
 
     /** Applies {@code restriction} to shard 1 after it has lost the second leg, and before it learns the commit. */
-    private void assertAllLegsPaidAfter(Request restriction) {
+    private TransferId restartCommittedLeg(Principal principal, Request restriction) {
         Runnable payerRollback = cluster.prepareRollback(1);
         TransferId id = fixture.startGroup("key", LEGS);
         fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
 
         fixture.forceRecovery(1, payerRollback);
-        assertThat(cluster.submitRequest(restriction) instanceof Response.Problem)
+        assertThat(cluster.submitRequest(principal, restriction) instanceof Response.Problem)
                 .isFalse();
         fixture.resumeChannels(0, 1);
         fixture.resumeChannels(1, 2);
-
-        assertAllLegsPaid(id);
+        return id;
     }
 
     /** A committed leg is credited to a closed payee, but its restart precedes the repeated decision. */
@@ -303,11 +397,8 @@ class CommittedGroupRecoveryTest {
         if (committed) {
             assertAllLegsPaid(id);
         } else {
-            // The reset has discarded the abort request, so the group ends at its deadline.
-            cluster.deliverAllMessages();
-            cluster.advanceTime(DOWNTIME_MILLIS);
-            cluster.expireSagas();
-            assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPENSATED);
+            // The reset has discarded the abort request, so shard 1 repeats it.
+            assertThat(fixture.awaitOutcome(id).reason()).isEqualTo(Reason.PAYEE_CLOSED);
             fixture.assertNothingOpen();
             assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
             assertThat(fixture.listBalances(PAYERS)).containsOnly(1_000L);

@@ -51,7 +51,7 @@ class ReconciliationGuardTest {
 
     /** A node of 0.3.0 has forced its recovery at the wall time {@code UNFORCED_TERM + 5}. */
     @Test
-    @ExpectedToFail(value = "F214", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(value = "F216", withExceptions = MultipleFailuresError.class)
     void blocksTimersAfterAForcedGenerationWhoseTermLooksUnforced() {
         ReconciliationGuard guard = createGuard(false, UNFORCED_TERM + 6, 0);
 

@@ -199,7 +199,7 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
-    /** Returns whether a committed leg that has lost its vote is paid despite a later restriction of its payer or payee. */
+    /** Returns whether a committed leg that has lost its vote is paid despite a later limit, a status that its payer's participant has set, or a restriction of its payee. */
     public boolean paysRestrictedCommittedLegs() {
         return isAtLeast(LEVEL_4);
     }

@@ -21,6 +21,9 @@ public final class AwaitedPeers {
     private final Map<Long, Reason> sagaAbortsBySequence = new TreeMap<>();
     private final Map<Long, OpenGroup.Outcome> groupAbortsBySequence = new TreeMap<>();
 
+    /** The refusals of the payees of legs that may have voted, which apply only if the group is aborted. */
+    private final Map<Long, Reason> legRefusalsBySequence = new TreeMap<>();
+
     /** By group, the shards that have not answered its {@link GroupMessage.ReconciliationQuery}. */
     private final Map<Long, BitSet> queriedShardsBySequence = new TreeMap<>();
 
@@ -69,6 +72,22 @@ public final class AwaitedPeers {
 
     public @Nullable Reason findSagaAbort(TransferId id) {
         return sagaAbortsBySequence.get(id.sequence());
+    }
+
+    /** Keeps the first {@code reason} of the leg with {@code id}, until {@link #removeLegRefusal}. */
+    void deferLegRefusal(TransferId id, Reason reason) {
+        legRefusalsBySequence.putIfAbsent(id.sequence(), reason);
+        context.getStateHash().add(id.sequence(), reason.getCode());
+    }
+
+    public @Nullable Reason findLegRefusal(TransferId id) {
+        return legRefusalsBySequence.get(id.sequence());
+    }
+
+    void removeLegRefusal(long sequence) {
+        if (!legRefusalsBySequence.isEmpty()) {
+            legRefusalsBySequence.remove(sequence);
+        }
     }
 
     /** Keeps the first {@code outcome} of the group with {@code id}. */
@@ -144,10 +163,8 @@ public final class AwaitedPeers {
         }
         writer.writeVarLong(generation);
         writer.writeBytes(peers.toByteArray());
-        writer.writeList(sagaAbortsBySequence.entrySet(), (abort, target) -> {
-            target.writeVarLong(abort.getKey());
-            target.writeCode(abort.getValue());
-        });
+        writeReasons(sagaAbortsBySequence, writer);
+        writeReasons(legRefusalsBySequence, writer);
         writer.writeList(groupAbortsBySequence.entrySet(), (abort, target) -> {
             target.writeVarLong(abort.getKey());
             abort.getValue().writeTo(target);
@@ -160,14 +177,26 @@ public final class AwaitedPeers {
                 messagesByGroupId.values().stream().flatMap(List::stream).toList(), GroupMessage::writeTo);
     }
 
+    private static void writeReasons(Map<Long, Reason> reasonsBySequence, ByteWriter writer) {
+        writer.writeList(reasonsBySequence.entrySet(), (entry, target) -> {
+            target.writeVarLong(entry.getKey());
+            target.writeCode(entry.getValue());
+        });
+    }
+
+    private static void readReasons(ByteReader reader, Map<Long, Reason> reasonsBySequence) {
+        reader.readList(source -> Map.entry(source.readVarLong(), source.readCode(Reason.CODES)))
+                .forEach(entry -> reasonsBySequence.put(entry.getKey(), entry.getValue()));
+    }
+
     public void restore(ByteReader reader) {
         if (!context.getRules().defersAborts()) {
             return;
         }
         generation = reader.readVarLong();
         peers.or(BitSet.valueOf(reader.readBytes()));
-        reader.readList(source -> Map.entry(source.readVarLong(), source.readCode(Reason.CODES)))
-                .forEach(abort -> sagaAbortsBySequence.put(abort.getKey(), abort.getValue()));
+        readReasons(reader, sagaAbortsBySequence);
+        readReasons(reader, legRefusalsBySequence);
         reader.readList(source -> Map.entry(source.readVarLong(), OpenGroup.Outcome.readFrom(source)))
                 .forEach(abort -> groupAbortsBySequence.put(abort.getKey(), abort.getValue()));
         reader.readList(source -> Map.entry(source.readVarLong(), BitSet.valueOf(source.readBytes())))

@@ -56,6 +56,12 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
         requestAbort(leg, Reason.EXPIRED);
     }
 
+    /** Like {@link #requestAbort}, and makes {@code refusal} the reason of {@code leg} if its group is aborted. */
+    public void deferRefusal(TransferRecord leg, Reason refusal) {
+        awaitedPeers.deferLegRefusal(leg.getId(), refusal);
+        requestAbort(leg, refusal);
+    }
+
     /** Asks the coordinator of {@code leg} to abort its group with {@code reason}. A committed group ignores the request. */
     public void requestAbort(TransferRecord leg, Reason reason) {
         GroupMembership group = getMembership(leg);
@@ -64,6 +70,9 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
 
     /** Does nothing in a leg's first commit, after which its branch is stored and reported whole. */
     public void recordState(TransferRecord leg) {
+        if (leg.getState().isTerminal()) {
+            awaitedPeers.removeLegRefusal(leg.getSequence());
+        }
         GroupMembership group = getMembership(leg);
         Branch branch = table.findBranch(group.groupId());
         Branch.Side side = branch == null ? null : branch.sides().get(group.legIndex());

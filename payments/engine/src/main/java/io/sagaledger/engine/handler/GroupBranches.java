@@ -185,9 +185,8 @@ final class GroupBranches {
             }
             boolean voted = saga.isWaitingFor(StepKind.AWAIT_DECISION);
             if (abortReason != null && (voted || saga.isBeforePivot())) {
-                boolean overdue = state.context.getTimeMillis() >= saga.getDeadlineMillis();
                 if (abortReason == Reason.GROUP_FAILED) {
-                    new DeferredAborts(state).abortSaga(engine, saga, overdue ? Reason.EXPIRED : abortReason);
+                    new DeferredAborts(state).abortSaga(engine, saga, selectAbortReason(saga));
                 } else {
                     // The branch closes, and the retry of its lost group starts the leg again.
                     engine.compensateSaga(saga, abortReason);
@@ -200,6 +199,15 @@ final class GroupBranches {
                 engine.skipToStep(saga, Step.Name.CREDIT);
             }
         }
+    }
+
+    /** Returns the reason of {@code leg}, whose group has failed. */
+    private Reason selectAbortReason(Saga leg) {
+        Reason refusal = state.awaitedPeers.findLegRefusal(leg.getId());
+        if (refusal != null) {
+            return refusal;
+        }
+        return state.context.getTimeMillis() >= leg.getDeadlineMillis() ? Reason.EXPIRED : Reason.GROUP_FAILED;
     }
 
     /** Presumes the abort of legs that are still open, whose coordinator has lost their group. */
@@ -237,7 +245,12 @@ final class GroupBranches {
             Saga saga = side.status() == null
                     ? null
                     : state.sagas.findById(side.status().id());
-            if (saga != null && saga.isBeforePivot() && state.context.getTimeMillis() >= saga.getDeadlineMillis()) {
+            Reason refusal = saga == null ? null : state.awaitedPeers.findLegRefusal(saga.getId());
+            if (saga != null && refusal != null) {
+                state.legs.requestAbort(saga, refusal);
+            } else if (saga != null
+                    && saga.isBeforePivot()
+                    && state.context.getTimeMillis() >= saga.getDeadlineMillis()) {
                 state.legs.requestExpiry(saga);
             }
         }

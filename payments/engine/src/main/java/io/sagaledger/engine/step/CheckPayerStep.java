@@ -20,9 +20,18 @@ public final class CheckPayerStep {
 
     private CheckPayerStep() {}
 
-    /** Checks only that the payer can hold a committed leg that starts again. No status, suspension or limit stops a leg after its commit. */
+    /**
+     * Checks a committed leg that starts again. It ignores the limits and the participant's own status, which stop no leg that has voted. The
+     * operator's restrictions apply, because this shard can have confirmed one before the commit, while it did not know the leg.
+     */
     public static StepResult checkCommittedLeg(Saga leg, StepContext context) {
         Account payer = context.getAccount(leg.getPayer());
+        if (context.settings().isSuspended(payer.getParticipantId())) {
+            return StepResult.ofCheck(Reason.PAYER_SUSPENDED);
+        }
+        if (payer.isLockedByOperator()) {
+            return StepResult.ofCheck(payer.checkDebit(0, false));
+        }
         if (leg.getHeldAmount() > payer.getBalance()) {
             return StepResult.ofCheck(Reason.INSUFFICIENT_FUNDS);
         }

@@ -35,7 +35,7 @@ final class ResolveLegPayeeStep extends ResolvePayeeStep {
                 && context.legs().mayHaveVoted(saga)) {
             // The restriction can have followed the commit, so the decision ends this step. A reset of the channels
             // repeats its request.
-            context.legs().requestAbort(saga, refusal);
+            context.legs().deferRefusal(saga, refusal);
             saga.setPendingReplyCount(saga.getPendingReplyCount() + 1);
             return StepResult.Progress.WAITING;
         }

@@ -1,4 +1,4 @@
-# F214: In a mixed cluster, an upgraded owner expires a credited payment after a forced recovery
+# F216: In a mixed cluster, an upgraded owner expires a credited payment after a forced recovery
 
 A model acting as an independent tester saw 2 and 14 credited payments end as `expired` in two runs of a mixed cluster. Those runs were not kept. A model acting as a developer then showed two causes on real processes. The bug is narrowed, and still open.
 
@@ -20,6 +20,7 @@ The first owner of such a generation waited for 4 s, and a later one not at all.
 
 An unforced recovery of this release selects a multiple of 128, and each election adds one. Below level 4, and at its activation, a generation now counts as unforced only within 7 of such a term, which leaves 1 in 16 of those that 0.3.0 starts.
 Below level 4 every owner, and not only the first, also waits up to 4 s for an unreconciled peer. Nothing is stored differently.
+In three more runs, with the remainders 14, 53 and 76, the upgraded owners completed all six holds, and those of 0.3.0 expired all nine.
 
 Counting every generation below level 4 as forced is exact for upgraded owners, and was tried. An upgraded cluster then released no hold after an ordinary reboot while one shard was unavailable, which breaks P4 and undoes F23's second attempt
 (`DeferredAbortScenarioTest.releasesHoldsAfterARebootAtLevel3WhileThePayeesShardIsUnreachable`). It would not end the bug either, because the node of 0.3.0 can become an owner.
