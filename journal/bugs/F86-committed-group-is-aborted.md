@@ -48,10 +48,10 @@ A model acting as an independent reviewer showed that a committed leg which had 
 | The coordinator of a committed group repeats the opening as `OpenCommittedBranch`. A leg that starts from it ignores a freeze or suspension of its payer, holds its funds, and waits for the decision. | The commit proves the approvals and the payee's resolution. The check of the funds remains. |
 | A leg that may have voted does not end when its payee is closed or suspended. It sends an `AbortRequest`, and ends by the decision. | The leg does not vote, so only an earlier commit pays it. |
 
-It costs one message type. A confirmed freeze can be followed by the debit of a group that was committed before it. Under the second rule an aborted leg has the reason `group_failed`, and its group has the payee's reason. That includes new groups with a deadline at most 85 s after the recovery.
-If a reset of the channels discards that request, the group expires at its deadline instead.
+It costs one message type. Both rules caused a bug. The second left an aborted leg without its reason ([F214](F214-refused-leg-has-no-reason.md)).
+The first bypassed a freeze that preceded the commit ([F215](F215-restarted-leg-bypasses-freeze.md)), and was withdrawn for the operator's freeze and for a suspension.
 
-In `CommittedGroupRecoveryTest`, `paysARestartedLegWhosePayerWasFrozenAfterTheCommit`, `paysARestartedLegWhosePayeeWasClosedAfterTheCommit`, `paysARestartedLegToAClosedPayeeAfterTheCoordinatorHasLostTheCommit` and `paysAClosedPayeeOfALegThatLostItsVoteOnlyIfItsGroupIsCommitted` show it. It was not reproduced on real processes.
+In `CommittedGroupRecoveryTest`, `paysARestartedLegWhosePayeeWasClosedAfterTheCommit`, `paysARestartedLegToAClosedPayeeAfterTheCoordinatorHasLostTheCommit` and `paysAClosedPayeeOfALegThatLostItsVoteOnlyIfItsGroupIsCommitted` show it. It was not reproduced on real processes.
 
 ## Fourth attempt
 
@@ -59,7 +59,7 @@ Two cases that the third attempt left had expected failures. Level 4 has two mor
 
 | Rule | Why it is safe |
 |---|---|
-| A leg that starts from `OpenCommittedBranch` also ignores a closure of its payer, its limits and the shard's capacity. | A leg that kept its vote ignores them too. The leg still counts against the daily limit. The coordinator has bounded the heap that its open groups use on that shard. |
+| A leg that starts from `OpenCommittedBranch` ignores the status that its payer's participant has set, its limits and the shard's capacity. | A leg that kept its vote ignores them too, before and after the commit. The leg still counts against the daily limit. The coordinator has bounded the heap that its open groups use on that shard. |
 | A leg's credit entry stores its group's number if the coordinator, the payer and the payee are on three shards. The reconciliation passes it to the missing debit. A leg that takes over a credit with its own group's number is not [marked as adopted](F141-adopted-leg-commits-retry.md), and its record has the `commit` step. | Only a committed group credits, and a retry has another number. With fewer than three shards, the credit survives only with its leg or with the commit, or the group is lost whole. |
 
 The second rule decides the case in which only the credit of a wholly lost leg shows the commit, and the coordinator has an earlier generation. Two cheaper rules had failed:
@@ -67,9 +67,9 @@ The second rule decides the case in which only the credit of a wholly lost leg s
 - Counting every such credit as proof made four cases of `AwaitedGroupTest` pay a retry that its bank declines.
 - The credit's time and the group's start come from two log times, and a delayed credit of the first attempt can follow the retry's start.
 
-It costs one column in those credit entries, and one list in a reconciliation's report. All other entries keep their bytes. A confirmed closure or limit can be followed by the debit of a group that was committed before it.
+It costs one column in those credit entries, and one list in a reconciliation's report. All other entries keep their bytes. A limit or a participant's closure can be followed by the debit of a leg that had voted before it, as without a recovery.
 
-Tests, in `CommittedGroupRecoveryTest`, all of which failed before: `paysARestartedLegWhosePayerWasClosedAfterTheCommit`, `paysARestartedLegThatExceedsALaterLimit`, `paysARestartedLegOnAShardWithoutCapacity`,
+The tests in `CommittedGroupRecoveryTest` are `paysARestartedLegWhosePayerItsParticipantHasRestricted` and these, which were seen to fail before: `paysARestartedLegThatExceedsALaterLimit`, `paysARestartedLegOnAShardWithoutCapacity`,
 `paysEveryLegOfAPossibleRetryWhoseCommitOnlyAWhollyLostLegShows`, `commitsAPossibleRetryWhoseCreditedLegCannotBeDebited` and `commitsAPossibleRetryAgainAfterAnotherRecoveryOfItsCoordinator`.
 With an earlier generation of the coordinator, the first test of `RandomGroupRecoveryTest` failed 16 of 5,000 seeds without the second rule, and none with it.
 On real processes, that case ended partly paid in one run before the change, and fully paid in one after it. The first rule was not run on real processes.
@@ -77,6 +77,9 @@ On real processes, that case ended partly paid in one run before the change, and
 ## What remains
 
 **A leg that lost its vote is refused.** If its reservation is lost and its payer lacks the funds, no order of events pays it without an overdraft (`doesNotOverdrawThePayerOfARestartedLeg`). The same holds for a held amount that would reach 2^56.
+
+The operator's freeze or closure, or a suspension, also refuses a leg that was lost whole, because its shard cannot tell whether that preceded the commit; see [F215](F215-restarted-leg-bypasses-freeze.md).
+`paysARestartedLegWhosePayerWasFrozenAfterTheCommit` is expected to fail.
 
 If the coordinator has lost the commit too, it opens the branch as that of an undecided group. The leg then gets every check again, so a status, a suspension, a limit, a full shard or a bank that reverses its approval can refuse it.
 Its shard cannot tell it from a leg that never started, and reserving regardless would debit a frozen account for such a leg. Delaying the opening until every shard of the group has reported was not built:
