@@ -21,3 +21,4 @@ The other requests of such a leg need nothing. An overdue one ends as `expired`,
 ## Tests
 
 In `CommittedGroupRecoveryTest`, `endsANewLegWithTheReasonOfItsClosedPayee` and `keepsTheRefusalOfALegInACheckpoint` failed before.
+After the fix, one run of `verify --seed 31 --faults FORCED_RECOVERY --duration-s 120` passed, with three recoveries.
