@@ -20,6 +20,9 @@ final class Incarnations {
     /** The increment that voids all incarnations below it, which never voted unless their machine was rolled back. */
     private static final int UNVERIFIED_RESUME_INCREMENT = 1 << 10;
 
+    /** The year 3084, which keeps an incarnation from a wrong clock below the limit of {@link Fields#readCounter}. */
+    private static final long MAX_WALL_MILLIS = 1L << 45;
+
     private final long[] values;
 
     private Incarnations(long[] values) {
@@ -62,6 +65,16 @@ final class Incarnations {
     Incarnations withNextIncarnation(int nodeId) {
         int site = NodeIds.getSite(nodeId);
         return withIncarnation(site, createIncarnation(values[site], 1, nodeId));
+    }
+
+    /**
+     * Like {@link #withNextIncarnation}, for a recovery whose replies may all lack the site's latest incarnations. The new one counts from
+     * {@code wallMillis}, so it also exceeds those that only the absent sites know.
+     */
+    Incarnations withForcedIncarnation(int nodeId, long wallMillis) {
+        int site = NodeIds.getSite(nodeId);
+        long base = Math.max(values[site], Math.clamp(wallMillis, 0, MAX_WALL_MILLIS) << NODE_ID_BITS);
+        return withIncarnation(site, createIncarnation(base, 1, nodeId));
     }
 
     /**

@@ -108,7 +108,9 @@ final class RaftReplica {
         if (summary != null) {
             state.generations.observeLineage(summary.lineage());
         }
-        if (summary != null && !acceptSender(site, summary.term(), summary.incarnations())) {
+        if (summary != null
+                && (mayHaveAbandonedIncarnations(summary)
+                        || !acceptSender(site, summary.term(), summary.incarnations()))) {
             summary = null;
         }
         state.members.setSummary(site, summary);
@@ -124,6 +126,24 @@ final class RaftReplica {
         } else if (followerLease.getLeaderSite() == site) {
             followerLease.endSupport();
         }
+    }
+
+    /**
+     * Returns whether {@code summary} has unknown incarnations and is of an older generation, whose messages count in no quorum here. If its
+     * sender joins the newest generation, it asserts them again. A rebuilt replica can see an older peer first, so all peers' generations count.
+     */
+    private boolean mayHaveAbandonedIncarnations(ReplicaSummary summary) {
+        if (state.getIncarnations().includesAll(summary.incarnations())) {
+            return false;
+        }
+        long newestGeneration = state.generations.getLineage().getGeneration();
+        for (int site = 0; site < SITE_COUNT; site++) {
+            ReplicaSummary peer = state.members.getLink(site).getSummary(state.group);
+            if (peer != null) {
+                newestGeneration = Math.max(newestGeneration, peer.lineage().getGeneration());
+            }
+        }
+        return summary.lineage().getGeneration() < newestGeneration;
     }
 
     /** Adopts the sender's incarnations and term. Returns false if the sender's own incarnation is superseded. */

@@ -64,6 +64,9 @@ final class Recovery {
 
     private @Nullable ForcedRecovery forced;
 
+    /** Stays set when {@code forced} lapses, because the discovery may have relied on it. */
+    private boolean wasForced;
+
     private int sourceSite;
     private EntryId target = new EntryId(0, 0);
     private EntryId fetchCursor = target;
@@ -128,6 +131,7 @@ final class Recovery {
     void forceRecovery() {
         if (phase != Phase.FETCH && phase != Phase.SYNC) {
             forced = new ForcedRecovery(state);
+            wasForced = true;
         }
     }
 
@@ -145,7 +149,11 @@ final class Recovery {
             forced = null;
         }
         if (phase == Phase.PREPARE && node.wal.isDurable(syncPosition)) {
-            state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
+            Incarnations known = state.getIncarnations();
+            state.setIncarnations(
+                    wasForced
+                            ? known.withForcedIncarnation(node.config.nodeId(), node.clusterClock.getWallMillis())
+                            : known.withNextIncarnation(node.config.nodeId()));
             enterPhase(Phase.ANNOUNCE);
         }
         switch (phase) {

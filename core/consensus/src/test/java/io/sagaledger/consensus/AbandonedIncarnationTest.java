@@ -19,7 +19,6 @@ class AbandonedIncarnationTest {
     private final TestCluster cluster = TestCluster.startBalanced(1, 1);
 
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void keepsTheVotersWhenAFencedSiteReturns() {
         rebootWithoutTheSurvivor(2, 3, 4);
         cluster.commitEntries(0, 5);
@@ -34,7 +33,6 @@ class AbandonedIncarnationTest {
 
     /** The new generation has all entries of the absent site, which therefore keeps its state. */
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void keepsTheVotersWhenAReturningSiteJoinsTheGeneration() {
         rebootWithoutTheSurvivor(2, 3, 4);
         forceRecovery(2, 3, 4);
@@ -48,7 +46,6 @@ class AbandonedIncarnationTest {
 
     /** The incarnations of the first forced recovery and of the reboots after it are all abandoned. */
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void keepsTheVotersAfterASecondForcedRecovery() {
         forceRecovery(2, 3, 4);
         cluster.getNode(ABSENT_SITE).startProcess();
@@ -63,7 +60,6 @@ class AbandonedIncarnationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void keepsAVoterThatRecoveredAfterTheCommandWhenAFencedSiteReturns() {
         rebootWithoutTheSurvivor(4);
         cluster.commitEntries(0, 5);
@@ -91,7 +87,6 @@ class AbandonedIncarnationTest {
 
     /** Each fenced site rebuilds its replica while it still has the last summary of the other. */
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void keepsTheSurvivorWhoseReplacementWasLostWhenTwoFencedSitesReturn() {
         cluster.getNode(SURVIVOR_SITE).crashProcess();
         cluster.replaceNode(SURVIVOR_SITE);
@@ -108,7 +103,6 @@ class AbandonedIncarnationTest {
 
     /** The copy has a higher incarnation than the survivor knew, and lacks what its site has acknowledged since. */
     @Test
-    @ExpectedToFail(value = "F241", withExceptions = MultipleFailuresError.class)
     void detectsADiskThatWasRolledBackToBeforeTheForcedRecovery() {
         rebootWithoutTheSurvivor(2);
         TestNode node = cluster.getNode(2);
