@@ -6,13 +6,15 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - Repeated credits wait on the heap. A reconciliation of more than 5,000 lost legs is untested.
 - A payer's bank cannot tell whether a leg in `missing_legs` needs a retry or a new transfer, because only the payee's bank sees a missing debit.
-- A generation that 0.3.0 starts counts as forced half of the time, because 0.3.0 records that nowhere. It can cause a needless wait or set-aside.
+- A generation that 0.3.0 starts can count as forced, because 0.3.0 records that nowhere. It causes a needless wait in 15 of 16 cases, and a needless set-aside in half.
 - A full backup is refused "after a forced recovery" whenever a channel is suspended, which also follows ordinary reboots.
 - A source of a move whose API does not answer at the last poll of `force-recovery` counts as absent. `POST /v1/cluster/moves` accepts a move back to a dead source.
 - A slice that replaces a log's tail with entries of a lower term, and ends before the generation's first entry, is not checked until that entry commits.
 - Nodes exchange the operator tokens with the highest version. If a lost generation's clocks were ahead, its tokens could spread to the gateways; shards still refuse them.
 - With a revoked token and no quorum, `force-recovery` reports only "no response".
-- Below level 4, 2 and 14 credited payments ended as `expired` in two runs of a mixed cluster. They resemble [F23](bugs/F23-credited-transfer-is-compensated.md), and were not traced.
+- `mayHaveVoted` compares a deadline in log time with a generation in wall time, so its rule lapses if log time is over 60 s ahead.
+- A restarted committed leg lists a `payee_approve` step that never happened, and one that repeats a missing debit lists `resolve_payee`.
+- An ordinary power loss during a move can leave a `set-aside-` directory although nothing was lost (six times in ten episodes). The cancellation of a move once got 504 without a fault.
 
 ## Memory and disks
 
@@ -26,25 +28,21 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## Archive
 
-- Untested: reads by id through merged indexes after keys expire, rehearsals beside a live cluster, and cursors after two restores.
-- After a restore without the key file, the new cluster shares the source's archive under another key, so `archive reencrypt` fails there.
+- After two restores, a cursor of the first cluster gets 400, because `RestorePoint` keeps only the direct source.
+- `archive reencrypt` can fail once a stopped source's `history/` is removed, if its `backup/` remains and a former archive exists.
+- Killed uploads leave `.tmp` files that nothing deletes or encrypts again.
 
 ## API and clients
 
-- A group of 100 legs whose metadata needs escapes can exceed the 16 KiB of a batch line, which the Java client always uses.
-- The example endpoint uses only the first address of a host name.
+- After an endpoint answered 502 for 4 s, 16 of 748 payments with a timeout of 7 s expired, and none on 0.3.0 (one run each). `suspectCallLimit` starts at 1.
+- `participant token create` exits with 4 if it never connected to a silent address. The example endpoint has no option for a certificate authority.
+- The Java client checks `retryTimeout` only after a failure, so a retry that waits for the upload window can start after it.
 - At `max_connections`, a running connection is closed if the largest caller's 256 oldest are busy. `ReadPacer` counts TLS handshakes as read time.
 - With four clusters on five cores, two refused approval lines per second expired 6 to 14% of the valid payments; with two clusters none. The tester's endpoint was not ruled out.
 - `GET /v1/losses` takes 5 to 7 s on 60 idle shards.
 - HAProxy's repetitions after 1.1 s may amplify an overload.
 - A node that got SIGTERM under load answered up to 40 requests with 504 within seconds. Three 504s followed 26 to 30 s of waiting on three cores. Neither was traced.
-- A partly captured hold shows the fee of its full amount while it is `crediting`.
 - `storm` at 12,000/s had 46,539 misses in one of four runs on shared cores.
-
-## Clocks
-
-- With three sites and one slow clock, delayed samples may lower the estimate lastingly.
-- After a reboot with three sites, two fast clocks can move log time if it is already ahead.
 
 ## Barely tested
 
@@ -53,7 +51,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
-- The consensus module's tests always store announcements, so only the simulator covers the recovery below level 4.
+- The simulator forces its recovery last, and checks no group's reason after it.
 - CI does not run `ReleasedBinariesTest`.
 - [Six tests](bugs/T5-unstable-tests.md) have failed without a proven cause.
 - Unexplained, each seen once: 1,003 answers of 504 in a flood on a cold cluster, and a `cluster status` that did not end within 60 s.

@@ -152,6 +152,18 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F206: An outage counted as a loss after an archive was retired](F206-outage-counted-as-loss.md)
 - [F210: `force-recovery` empties a shard whose move was not reverted](F210-forced-recovery-overtakes-revert.md)
 - [F211: The move commands misreport dead nodes](F211-move-commands-misreport-dead-nodes.md)
+- [F214: After a forced recovery, a leg with a closed payee ends as `group_failed`](F214-refused-leg-has-no-reason.md)
+- [F215: A restarted leg debits an account that was frozen before the commit](F215-restarted-leg-bypasses-freeze.md)
+- [F216: In a mixed cluster, an upgraded owner expires a credited payment after a forced recovery](F216-upgraded-owner-misreads-forced-generation.md)
+- [F220: Delayed samples made log time late for as long as one clock was slow](F220-delayed-samples-lower-log-time.md)
+- [F221: After a reboot, two fast clocks move a log time that is already ahead](F221-fast-clocks-after-reboot-with-a-lead.md)
+- [F222: A partly captured hold showed the fee of its full amount](F222-crediting-hold-shows-full-fee.md)
+- [F238: A returning node fences a newer forced generation](F238-forced-generation-below-a-missed-one.md)
+- [F239: A forced generation can be lower than a missed one while terms are ahead of the clock](F239-forced-generation-while-terms-are-ahead.md)
+- [F241: A node that returns after a forced recovery blocks every shard](F241-returning-node-spreads-abandoned-incarnations.md)
+- [F242: A node that joins a forced generation can make a healthy replica recover again](F242-joining-node-supersedes-an-unforced-voter.md)
+- [F247: `cluster` commands exit with 1 after they have changed the cluster](F247-cluster-commands-exit-1-after-a-change.md)
+- [F248: A restore from a copy of the archive omits history that the copy has](F248-restore-omits-history-of-a-copy.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
