@@ -11,6 +11,25 @@ When s1 returned, every node adopted its lost map, version 4 against 2. s5n1 had
 
 Nodes order maps by version, and each change added one. A forced recovery rewound that counter, and the checksum in `MapRevision` only orders two maps of one version.
 
+## Fix
+
+Once the settings version has [jumped](../lost-identifiers.md), a committed map has at least that version. No lost map has one as high, because the jump follows the clock.
+The control shard answers reads before the jump and applies writes after it, so a change whose write did not directly follow its read commits its map again, with the version of that write, before it is acknowledged.
+
+No format or apply rule changes, so the fix needs no feature level, and a node of 0.3.0 accepts these maps. A change that such a node commits still adds one. Levels 1 and 2 have no jump.
+
+A change still starts from the newest map that its node has, so a survivor's copy of a lost map is kept as before. If no change follows the recovery, the returning node's map is adopted as before.
+Committing the map after every recovery would prevent that, but would race with the survivors' gossip, discard the only record of an added node, and end version 0 in every cluster that reboots without a site.
+
+## Twins
+
+The settings caches and the operators' tokens that nodes exchange are ordered by the settings version, which jumps. The retention and its archive URL are settings.
+[F245](F245-lost-map-with-clocks-ahead.md) remains.
+
+## Cost
+
+After any recovery without all sites, map versions have 11 digits. A change that overlaps the jump or another change of the settings then takes a second commit.
+
 ## Tests
 
-`LostClusterMapScenarioTest`.
+`LostClusterMapScenarioTest`. Its three `keeps` tests fail without the fix.

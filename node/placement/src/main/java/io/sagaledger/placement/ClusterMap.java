@@ -46,6 +46,10 @@ public record ClusterMap(
         return new ClusterMap(0, topology, nodes, Map.of(), Set.of(), Map.of());
     }
 
+    ClusterMap withVersion(long newVersion) {
+        return new ClusterMap(newVersion, topology, nodes, addresses, drainedNodes, moves);
+    }
+
     ClusterMap withWorkerCount(int workerCount) {
         var changed =
                 new Topology(topology.sharding(), topology.initialNodesPerSite(), workerCount, topology.members());

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An agent's requests to the shards. Results complete on the agent's thread. */
 final class ControlClient {
@@ -50,7 +51,7 @@ final class ControlClient {
     CompletableFuture<ClusterMap> commitChange(Settings settings, Consumer<ClusterMapBuilder> change) {
         ClusterMapBuilder builder = new ClusterMapBuilder(selectNewestMap(settings));
         change.accept(builder);
-        ClusterMap changed = builder.build();
+        ClusterMap changed = advanceVersion(builder.build(), settings.version());
         String expectedValue = settings.properties().get(propertyName);
         // Health is checked between the read and the compare-and-set, so no other change can invalidate the check.
         List<CompletableFuture<ShardHealth>> queries =
@@ -58,10 +59,50 @@ final class ControlClient {
         return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
                     queries.forEach(query -> builder.checkMajority(query.join()));
-                    return executeRequest(
-                            new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)));
+                    return putMap(expectedValue, changed);
                 })
-                .thenApply(_ -> changed);
+                .thenCompose(committedVersion -> committedVersion > settings.version() + 1
+                        ? recommitMap(changed, committedVersion)
+                        : CompletableFuture.completedFuture(changed));
+    }
+
+    /**
+     * After a recovery, the version of the settings jumps beyond all lost ones. The version of {@code map} follows it, so that it exceeds
+     * that of any lost map, which an absent node may still gossip.
+     */
+    static ClusterMap advanceVersion(ClusterMap map, long settingsVersion) {
+        return settingsVersion < Settings.FIRST_RECOVERED_VERSION
+                ? map
+                : map.withVersion(Math.max(map.version(), settingsVersion));
+    }
+
+    /** A recovered control shard answers reads before its jump, and applies writes after it. {@code committed} may have missed that jump. */
+    private CompletableFuture<ClusterMap> recommitMap(ClusterMap committed, long settingsVersion) {
+        ClusterMap advanced = advanceVersion(committed, settingsVersion);
+        if (advanced.version() == committed.version()) {
+            return CompletableFuture.completedFuture(committed);
+        }
+        return putMap(ClusterMapCodec.encodeText(committed), advanced)
+                .thenApply(_ -> advanced)
+                .exceptionallyCompose(failure -> {
+                    if (!(failure.getCause() instanceof PlacementException refusal)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    // A change that has replaced the committed map read the settings after the jump.
+                    return refusal.getCode() == ErrorCode.CONFLICT
+                            ? CompletableFuture.completedFuture(committed)
+                            : CompletableFuture.failedFuture(new PlacementException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "The change is committed as map version=%d, but its advance to version=%d is not confirmed. Repeat the request."
+                                            .formatted(committed.version(), advanced.version())));
+                });
+    }
+
+    /** Returns the version of the settings that the write has created. */
+    private CompletableFuture<Long> putMap(@Nullable String expectedValue, ClusterMap map) {
+        return executeRequest(new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(map)))
+                .thenApply(response ->
+                        ((Response.SettingsExcerpt) response).excerpt().version());
     }
 
     CompletableFuture<Settings> readSettings() {

@@ -2,6 +2,7 @@ package io.sagaledger.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
@@ -17,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ClusterMapTest {
     private static final int S1N1 = NodeIds.parse("s1n1");
@@ -50,6 +53,20 @@ class ClusterMapTest {
         assertThat(selectNewestMap(other, MOVING).moves()).isEqualTo(selected.moves());
         assertThat(selectNewestMap(selected, applyChange(other, _ -> {})).version())
                 .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F245", withExceptions = MultipleFailuresError.class)
+    void prefersACommittedMapToOneOfALostGenerationWhoseClocksWereAhead() {
+        long settingsVersion = 2 * Settings.FIRST_RECOVERED_VERSION;
+        long versionsPerHour = 16 * 3_600;
+        ClusterMap lost = ControlClient.advanceVersion(MOVING, settingsVersion + versionsPerHour);
+        ClusterMap committed = ControlClient.advanceVersion(
+                applyChange(INITIAL, builder -> builder.putNode(S2N2, ADDRESS)), settingsVersion);
+
+        ClusterMap selected = selectNewestMap(lost, committed);
+
+        assertAll(() -> assertThat(selected.addresses()).containsEntry(S2N2, ADDRESS));
     }
 
     private static ClusterMap selectNewestMap(ClusterMap current, ClusterMap stored) {

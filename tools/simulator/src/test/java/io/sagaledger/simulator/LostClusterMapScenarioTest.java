@@ -2,7 +2,6 @@ package io.sagaledger.simulator;
 
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Response;
@@ -15,8 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A forced recovery from s2n1 loses versions of the cluster map that s1n1 has stored. Each change registers a new port of one node. */
 class LostClusterMapScenarioTest {
@@ -29,7 +26,6 @@ class LostClusterMapScenarioTest {
             new Scenario(3, new ClusterConfig(1, 5, 2, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT));
 
     @Test
-    @ExpectedToFail(value = "F244", withExceptions = MultipleFailuresError.class)
     void keepsALaterChangeWhenTheAbsentNodeReturns() {
         stopSurvivor();
         commitLostChanges();
@@ -41,7 +37,6 @@ class LostClusterMapScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F244", withExceptions = MultipleFailuresError.class)
     void keepsAChangeThatReadTheSettingsBeforeTheirVersionJumped() {
         stopSurvivor();
         commitLostChanges();
@@ -54,7 +49,6 @@ class LostClusterMapScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F244", withExceptions = MultipleFailuresError.class)
     void keepsALaterChangeIfTheLostMapFollowedARecoveryToo() {
         stopSurvivor();
         rebootOtherSites();
@@ -157,6 +151,6 @@ class LostClusterMapScenarioTest {
                         .get(CHANGED_NODE)
                         .peerPort())
                 .toList();
-        assertAll(() -> assertThat(ports).containsOnly(expectedPort));
+        assertThat(ports).containsOnly(expectedPort);
     }
 }
