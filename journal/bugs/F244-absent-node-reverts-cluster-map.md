@@ -32,4 +32,5 @@ After any recovery without all sites, map versions have 11 digits. A change that
 
 ## Tests
 
-`LostClusterMapScenarioTest`. Its three `keeps` tests fail without the fix.
+`LostClusterMapScenarioTest`. Its three `keeps` tests fail without the fix, and one of them fails without the second commit.
+The tester's case passes on real processes, also at level 3 with the returning and the replaced node on 0.3.0.
