@@ -14,6 +14,9 @@ The operator had copied the archive. A mistaken `history_days` then deleted hist
 
 The marker of the named archive counts if that archive lists every segment between the two markers. An incomplete copy is treated as before.
 
+A model acting as an independent tester showed that a copy which is refreshed after the deletion also gets the marker, and is then treated as before. A marker precedes its deletion, so that copy looks like an archive in which the source is about to delete.
+Ignoring the marker could leave a restored cluster with references to deleted objects. Only the operator knows that no source runs there, so [backup](../../docs/backup.md) says to delete the copy's markers.
+
 ## Tests
 
 `RestoredHistoryTest.keepsTheHistoryOfACopyAfterTheSourceHasDeletedTheOriginal`, and `omitsDeletedHistoryThatAnIncompleteCopyLacks` for the unchanged case.

@@ -162,6 +162,8 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F239: A forced generation can be lower than a missed one while terms are ahead of the clock](F239-forced-generation-while-terms-are-ahead.md)
 - [F241: A node that returns after a forced recovery blocks every shard](F241-returning-node-spreads-abandoned-incarnations.md)
 - [F242: A node that joins a forced generation can make a healthy replica recover again](F242-joining-node-supersedes-an-unforced-voter.md)
+- [F244: A node that returns after a forced recovery reverts later changes of the cluster map](F244-absent-node-reverts-cluster-map.md)
+- [F245: A lost cluster map prevails if the lost generation's clocks were ahead](F245-lost-map-with-clocks-ahead.md)
 - [F247: `cluster` commands exit with 1 after they have changed the cluster](F247-cluster-commands-exit-1-after-a-change.md)
 - [F248: A restore from a copy of the archive omits history that the copy has](F248-restore-omits-history-of-a-copy.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
