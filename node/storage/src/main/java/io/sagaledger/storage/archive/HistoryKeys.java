@@ -12,7 +12,7 @@ public final class HistoryKeys {
     private static final Pattern CONTENT_KEY = Pattern.compile(
             "[^/]+/(catalogs/[0-9]+|history/[0-9]+/[0-9]+(-[0-9]+){4}\\.(pages|children|index-[0-9]+))");
     private static final Pattern SEGMENT_KEY = Pattern.compile(
-            "(?<clusterId>[^/]+)/history/(?<shard>[0-9]{1,9})/[0-9]+-(?<firstPage>[0-9]{1,18})-0-[0-9]+-(?<version>[0-9]{1,18})\\.(pages|index-[0-9]+)");
+            "(?<clusterId>[^/]+)/history/(?<shard>[0-9]{1,9})/[0-9]+-(?<firstPage>[0-9]{1,18})-0-(?<epoch>[0-9]{1,18})-(?<version>[0-9]{1,18})\\.(pages|index-[0-9]+)");
     /** Keys sort by end page, so a segment's replacement is among the first that end after its first page. */
     private static final int MAX_LISTED_OBJECT_COUNT = 1000;
 
@@ -20,7 +20,8 @@ public final class HistoryKeys {
 
     /**
      * Returns whether {@code key} belongs to a segment that its shard has discarded before releasing it. Each upload starts where
-     * its catalog ends, so a segment of a later catalog that starts no later proves that.
+     * its catalog ends, so a segment of a later catalog that starts no later shows that. A forced recovery reuses the versions
+     * of earlier epochs, and can also undo the discard.
      */
     public static boolean isDiscardedSegment(ObjectStore store, String key) throws IOException {
         Matcher segment = SEGMENT_KEY.matcher(key);
@@ -35,6 +36,7 @@ public final class HistoryKeys {
                 .stream()
                 .map(object -> SEGMENT_KEY.matcher(object.key()))
                 .anyMatch(other -> other.matches()
+                        && parseGroup(other, "epoch") >= parseGroup(segment, "epoch")
                         && parseGroup(other, "version") > parseGroup(segment, "version")
                         && parseGroup(other, "firstPage") <= parseGroup(segment, "firstPage"));
     }

@@ -12,6 +12,8 @@ import io.sagaledger.storage.archive.RestoredCatalog;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveLocation;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,10 +76,23 @@ public record ArchiveReencryption(String url, Path keyFile) {
             return archive.reencryptObject(object);
         } catch (IOException error) {
             // Nodes replace a damaged segment under another name, and leave the object.
-            if (HistoryKeys.isDiscardedSegment(archive, object.key())) {
+            if (isObsoleteSegment(archive, object.key())) {
                 return false;
             }
             throw error;
+        }
+    }
+
+    /** Returns whether a segment is discarded and unreadable. An intact one can be in use again after a forced recovery. */
+    static boolean isObsoleteSegment(ObjectStore store, String key) throws IOException {
+        if (!HistoryKeys.isDiscardedSegment(store, key)) {
+            return false;
+        }
+        try (InputStream content = store.openObject(key)) {
+            content.transferTo(OutputStream.nullOutputStream());
+            return false;
+        } catch (IOException _) {
+            return true;
         }
     }
 
@@ -172,7 +187,7 @@ public record ArchiveReencryption(String url, Path keyFile) {
                                     object -> HistoryKeys.isObjectKey(object.key())
                                             && !former.hasWriteKey(object.key())
                                             && !hasObject(archive, object.key())
-                                            && !HistoryKeys.isDiscardedSegment(former, object.key()))
+                                            && !isObsoleteSegment(former, object.key()))
                             > 0) {
                         return true;
                     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.KeyRing;
+import io.sagaledger.archive.MemoryObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,8 @@ class ArchiveReencryptionTest {
         "000000000000025-8-0-2-12.pages, has no base",
         "000000000000030-20-0-1-6.pages, is damaged",
         "000000000000020-10-0-1-4.pages, is damaged",
+        // A forced recovery has undone the catalog versions of an earlier epoch.
+        "000000000000020-10-0-0-7.pages, is damaged",
         "000000000000020-0-1-1-6.index-0, is damaged"
     })
     void skipsADamagedSegmentOnlyIfItWasReplaced(String otherName, String expectedError, @TempDir Path directory)
@@ -48,5 +52,22 @@ class ArchiveReencryptionTest {
                 .hasMessageContaining(expectedError);
 
         assertThat(archive.resolve(DAMAGED_KEY)).hasBinaryContent(damagedContent);
+    }
+
+    /** A forced recovery can undo a discard, so the names do not prove that an intact segment is unused. */
+    @Test
+    void skipsNoIntactSegment(@TempDir Path directory) throws IOException {
+        var store = new MemoryObjectStore();
+        Path keyFile = Files.writeString(directory.resolve("keys"), KeyRing.generateKeyLine());
+        var archive = new EncryptedObjectStore(store, keyFile);
+        archive.putObject(DAMAGED_KEY, new byte[1000]);
+        archive.putObject(PREFIX + "000000000000020-10-0-1-7.pages", new byte[1000]);
+
+        assertThat(ArchiveReencryption.isObsoleteSegment(archive, DAMAGED_KEY)).isFalse();
+
+        byte[] damagedContent = store.readObject(DAMAGED_KEY);
+        damagedContent[500] ^= 1;
+        store.putObject(DAMAGED_KEY, damagedContent);
+        assertThat(ArchiveReencryption.isObsoleteSegment(archive, DAMAGED_KEY)).isTrue();
     }
 }
