@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +142,40 @@ class EventStreamTest extends GatewayTestBase {
         assertThat(stream.readLine().has("cursor")).isTrue();
         JsonNode line = stream.readLine();
         line = line.has("cursor") ? stream.readLine() : line;
+        assertThat(line.at("/error/code").asText()).isEqualTo("no_quorum");
+    }
+
+    @Test
+    void endsIfTheConfirmedReadOfAShardGetsNoResponse() throws Exception {
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        stream.readLine();
+
+        backend.deferredRequests =
+                request -> request instanceof ListEvents read && read.shard() == 0 && read.confirmed();
+
+        assertEndsBeforeSecondHeartbeat(stream);
+    }
+
+    @Test
+    void endsWithoutTheResponseToTheRetryOfAFailedRead() throws Exception {
+        Predicate<Request> isLocalRead =
+                request -> request instanceof ListEvents read && read.shard() == 0 && !read.confirmed();
+        backend.override = request -> isLocalRead.test(request) ? new Response.Problem(ErrorCode.NO_QUORUM, "") : null;
+        backend.deferredRequests = isLocalRead;
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        stream.readLine();
+
+        backend.deferredResponses.take().run();
+
+        assertEndsBeforeSecondHeartbeat(stream);
+    }
+
+    /** An idle stream sends a cursor every 10 s, and the error follows a cursor. */
+    private void assertEndsBeforeSecondHeartbeat(DuplexClient stream) throws Exception {
+        assertThat(stream.readLine().has("cursor")).isTrue();
+        JsonNode line = stream.readLine();
+        line = line.has("cursor") ? stream.readLine() : line;
+        backend.deferredRequests = _ -> false;
         assertThat(line.at("/error/code").asText()).isEqualTo("no_quorum");
     }
 

@@ -17,6 +17,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code GET /v1/events}. Each shard is polled independently with local reads, so a slow shard delays only its own
@@ -122,6 +123,7 @@ final class EventStream implements ExchangeListener {
                     ErrorCode.NO_QUORUM, "this node cannot reach a majority of sites; resume at another site"));
         }
         endIfRevoked();
+        pollers.forEach(ShardPoller::endIfUnreachable);
         if (tick - lastCursorTick >= HEARTBEAT_TICKS && exchange.getUnsentBytes() == 0) {
             flush.scheduleFlush();
         }
@@ -210,14 +212,16 @@ final class EventStream implements ExchangeListener {
 
     /** Reads the pages of one shard, one at a time. */
     private final class ShardPoller {
-        private static final long NOT_FAILING = Long.MAX_VALUE;
-
         private final int shard;
         private final long endOffset;
         private boolean pageInFlight;
         private long nextPollTick;
         private int pollIntervalTicks;
-        private long firstFailureTick = NOT_FAILING;
+        /** The response to the last read, if that failed. */
+        private Response.@Nullable Problem lastFailure;
+        /** The ticks since the last page, without those in which a read waited for the client or for capacity. */
+        private long unansweredTicks;
+
         private boolean confirmed;
         private boolean confirmedReadAdvanced;
         private long nextConfirmationTick = CONFIRMATION_INTERVAL_TICKS;
@@ -278,6 +282,27 @@ final class EventStream implements ExchangeListener {
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
 
+        /**
+         * Call it once per tick. The router can take several times {@link #FAILURE_TIMEOUT_TICKS} to fail one read. A first attempt
+         * at a page has no timeout here, because it can wait for the archive.
+         */
+        void endIfUnreachable() {
+            if (!pageInFlight && tick > nextPollTick) {
+                return;
+            }
+            unansweredTicks++;
+            if (unansweredTicks <= FAILURE_TIMEOUT_TICKS || exchange.isClosed()) {
+                return;
+            }
+            if (lastFailure != null) {
+                endWithError(ApiException.of(lastFailure));
+            } else if (isProbe()) {
+                endWithError(ApiException.of(
+                        ErrorCode.NO_QUORUM,
+                        "shard=%d has not answered a confirmed read; resume at another site".formatted(shard)));
+            }
+        }
+
         /** Ignores the response, because the next poll meets any failure that lasts. */
         void renewLease() {
             if (!isFinished()) {
@@ -314,7 +339,8 @@ final class EventStream implements ExchangeListener {
             if (isFinished()) {
                 flush.scheduleFlush();
             }
-            firstFailureTick = NOT_FAILING;
+            lastFailure = null;
+            unansweredTicks = 0;
             if (page.transfers().isEmpty()) {
                 schedulePoll(pollIntervalTicks + 1);
             } else {
@@ -333,9 +359,9 @@ final class EventStream implements ExchangeListener {
 
         private void onFailure(Response.Problem problem) {
             releaseRead();
-            firstFailureTick = Math.min(firstFailureTick, tick);
+            lastFailure = problem;
             boolean retryable = switch (problem.code()) {
-                case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> tick - firstFailureTick <= FAILURE_TIMEOUT_TICKS;
+                case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> unansweredTicks <= FAILURE_TIMEOUT_TICKS;
                 default -> false;
             };
             if (retryable) {
