@@ -94,22 +94,32 @@ final class ShardCatalog {
     private Coverage computeCoverage(BaseName base) throws IOException {
         LogChain chain = LogChain.listChain(objects, base, endMillis);
         long cutNumber = chain.getCutNumber(endMillis);
-        for (LogName log : chain.logs()) {
-            if (log.timeMillis() > endMillis) {
-                return new Coverage(chain, Math.max(cutNumber, scanCutNumber(base, log)));
+        for (int index = 0; index < chain.logs().size(); index++) {
+            if (chain.logs().get(index).timeMillis() > endMillis) {
+                return new Coverage(chain, Math.max(cutNumber, scanCutNumber(chain, index)));
             }
         }
         checkGap(chain);
         return new Coverage(chain, cutNumber);
     }
 
-    private long scanCutNumber(BaseName base, LogName log) throws IOException {
+    private long scanCutNumber(LogChain chain, int logIndex) throws IOException {
         CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
-        return objects.readLog(log).entries().stream()
-                .filter(entry -> entry.index() > base.index() && entry.timeMillis() <= endMillis)
-                .mapToLong(scanner::findCutNumber)
-                .max()
-                .orElse(0);
+        try (LogPrefetcher logs = openLogs(chain, logIndex)) {
+            return logs.takeNext().entries().stream()
+                    .filter(entry -> entry.index() > chain.base().index() && entry.timeMillis() <= endMillis)
+                    .mapToLong(scanner::findCutNumber)
+                    .max()
+                    .orElse(0);
+        }
+    }
+
+    private LogPrefetcher openLogs(LogChain chain, int startIndex) {
+        long skippedIndex = startIndex == 0
+                ? chain.base().index()
+                : chain.logs().get(startIndex - 1).lastIndex();
+        return new LogPrefetcher(
+                objects, chain.logs().subList(startIndex, chain.logs().size()), skippedIndex);
     }
 
     /** Returns the log time at which the shard reached {@code cutNumber}, which {@code chain} covers. */
@@ -134,11 +144,7 @@ final class ShardCatalog {
 
     private long scanCutTimeMillis(LogChain chain, long cutNumber, int startIndex) throws IOException {
         CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
-        long skippedIndex = startIndex == 0
-                ? chain.base().index()
-                : chain.logs().get(startIndex - 1).lastIndex();
-        try (var logs = new LogPrefetcher(
-                objects, chain.logs().subList(startIndex, chain.logs().size()), skippedIndex)) {
+        try (LogPrefetcher logs = openLogs(chain, startIndex)) {
             while (logs.hasNext()) {
                 for (LogEntry entry : logs.takeNext().entries()) {
                     if (entry.index() > chain.base().index() && scanner.findCutNumber(entry) >= cutNumber) {

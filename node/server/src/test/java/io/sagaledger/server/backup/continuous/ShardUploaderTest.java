@@ -139,6 +139,37 @@ class ShardUploaderTest {
     }
 
     @Test
+    void selectsCutByTimeFromTheLogOfTheSuccessorIfALateUploadIsUnreadable() throws IOException {
+        ShardUploader formerUploader = uploaders.getFirst();
+        Instant time = appendCut(1);
+        appendCut(2);
+        replaceUploaders("source");
+        formerUploader.uploadLog();
+        String lateKey = listKeys("logs").getFirst();
+        store.deleteObject(lateKey);
+        uploadCut(3);
+        store.putObject(lateKey, new byte[100]);
+
+        assertThat(findCutNumber(time)).isEqualTo(1);
+    }
+
+    @Test
+    void selectsNoEarlierCutByTimeIfTheOnlyCopyOfAnEntryIsUnreadable() throws IOException {
+        uploadCut(1);
+        List<String> earlierKeys = listKeys("logs");
+        Instant time = appendCut(2);
+        uploadCut(3);
+        String key = listKeys("logs").stream()
+                .filter(logKey -> !earlierKeys.contains(logKey))
+                .findFirst()
+                .orElseThrow();
+        uploadCut(4);
+        store.putObject(key, new byte[100]);
+
+        assertThatThrownBy(() -> findCutNumber(time)).hasMessageContaining(key + " is damaged");
+    }
+
+    @Test
     void skipsNoUnreadableLogObjectThatHasTheOnlyCopyOfAnEntry() throws IOException {
         uploadCut(1);
         uploadCut(2);
