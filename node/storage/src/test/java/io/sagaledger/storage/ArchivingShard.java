@@ -30,6 +30,9 @@ final class ArchivingShard {
     int keySeconds = 8;
     int historySeconds = 1_000_000;
     int owner;
+    /** The node that applies no further time or update of the archive, or -1. */
+    int laggingNode = -1;
+
     long epoch = 1;
     long timeMillis = 1_000;
     ArchiveCatalog lastProposedCatalog = ArchiveCatalog.EMPTY;
@@ -56,6 +59,9 @@ final class ArchivingShard {
             timeMillis += 1_000;
             cluster.logTimeMillis = timeMillis;
             for (TestReplica replica : replicas) {
+                if (replica.node.id == laggingNode) {
+                    continue;
+                }
                 replica.node.store.advanceTime(
                         timeMillis, timeMillis - 1_000L * keySeconds, timeMillis - 1_000L * historySeconds);
                 replica.applyEntries(replica.offsets.size() + entriesPerSecond);
@@ -70,6 +76,9 @@ final class ArchivingShard {
 
     private void runTick() {
         for (TestNode node : cluster.nodes) {
+            if (node.id == laggingNode) {
+                continue;
+            }
             proposedUpdates.forEach(update -> node.store.applyArchiveUpdate(new ByteReader(update)));
             node.store.maintainArchive(
                     timeMillis, epoch, node.id == owner ? update -> proposedUpdates.add(update.toByteArray()) : null);

@@ -46,6 +46,7 @@ final class TestNode implements Witness, StorageListener {
     Duration archiveLatency = Duration.ZERO;
 
     ArchiveLimits archiveLimits = ArchiveLimits.MAX;
+    long deletionDelayMillis;
 
     private Mark mark;
 
@@ -133,6 +134,7 @@ final class TestNode implements Witness, StorageListener {
                         archiveExecutor,
                         Runnable::run,
                         archiveLimits,
+                        deletionDelayMillis,
                         null));
     }
 

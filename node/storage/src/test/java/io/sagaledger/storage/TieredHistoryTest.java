@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.storage.archive.ArchiveLimits;
+import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -539,6 +540,25 @@ class TieredHistoryTest {
         shard.runSeconds(10, 0);
 
         assertThat(shard.listKeys(".pages")).isNotEmpty().hasSize(segmentCount);
+    }
+
+    @Test
+    void keepsExpiredObjectsForAMinuteForALaggingReplica() throws IOException {
+        TestNode owner = shard.cluster.nodes.getFirst();
+        owner.deletionDelayMillis = ArchivePorts.DELETION_DELAY_MILLIS;
+        owner.restartProcess();
+        shard.setUrl(ArchivingShard.URL);
+        archiveEntries();
+        List<String> expiredKeys = shard.listKeys(".pages");
+        shard.laggingNode = 2;
+
+        shard.historySeconds = 10;
+        shard.runSeconds(59, 0);
+
+        assertThat(shard.countRecords(1)).isEqualTo(0);
+        shard.replicas.getLast().verifyRecords();
+        shard.runSeconds(65, 0);
+        assertThat(shard.listKeys(".pages")).doesNotContainAnyElementsOf(expiredKeys);
     }
 
     @Test

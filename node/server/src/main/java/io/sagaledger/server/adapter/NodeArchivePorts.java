@@ -45,7 +45,13 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
 
     public ArchivePorts createPorts() {
         return new ArchivePorts(
-                this, uploads, reads, requests, limits, config.tuning().localHistoryMillis());
+                this,
+                uploads,
+                reads,
+                requests,
+                limits,
+                ArchivePorts.DELETION_DELAY_MILLIS,
+                config.tuning().localHistoryMillis());
     }
 
     /** A node that never uses an archive leaves its heap to the other parts. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadExecutor runs uploads, merges, checks and deletions; one thread
  * @param readExecutor runs the reads that need the archive
  * @param requestExecutor runs the simultaneous requests of one read, which waits for them. It may run them inline.
+ * @param deletionDelayMillis how long an object outlives its expiry in the catalog
  * @param localHistoryMillis replaces the replicated period of local history, unless it is null
  */
 public record ArchivePorts(
@@ -20,7 +21,11 @@ public record ArchivePorts(
         Executor readExecutor,
         Executor requestExecutor,
         ArchiveLimits limits,
+        long deletionDelayMillis,
         @Nullable Long localHistoryMillis) {
+    /** Reads in progress and lagging replicas use an earlier catalog, and can search an expired segment for unexpired records. */
+    public static final long DELETION_DELAY_MILLIS = 60_000;
+
     /** Owns the stores that it returns. Thread-safe. */
     @FunctionalInterface
     public interface StoreProvider {
@@ -47,6 +52,7 @@ public record ArchivePorts(
     });
 
     static ArchivePorts createInline(StoreProvider stores) {
-        return new ArchivePorts(stores, Runnable::run, Runnable::run, Runnable::run, ArchiveLimits.MAX, null);
+        return new ArchivePorts(
+                stores, Runnable::run, Runnable::run, Runnable::run, ArchiveLimits.MAX, DELETION_DELAY_MILLIS, null);
     }
 }

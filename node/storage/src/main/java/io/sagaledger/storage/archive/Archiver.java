@@ -60,6 +60,12 @@ public final class Archiver {
     private long deletionMillis;
     private long nextListingMillis;
 
+    // Only the running task uses these: a first page of the catalog and when this node saw it, and an earlier one whose
+    // delay has passed.
+    private long expiredPage;
+    private long expiryMillis;
+    private long deletablePage;
+
     /** The former archives that this node has last recorded in a {@link CatalogCopy}. Only the running task uses it. */
     private Map<String, Long> copiedEndPages = Map.of();
 
@@ -215,6 +221,7 @@ public final class Archiver {
                 });
             }
             runStep(() -> checkReleasedSegments(catalog, firstLocalPage));
+            advanceDeletablePage(catalog.bounds().firstPage(), nowMillis);
             if (update != null) {
                 deleteExpiredObjects(catalog, nowMillis);
             }
@@ -283,9 +290,20 @@ public final class Archiver {
         }
     }
 
+    /** A page becomes deletable one to two times {@link ArchivePorts#deletionDelayMillis} after its expiry. */
+    private void advanceDeletablePage(long firstPage, long nowMillis) {
+        if (expiredPage == deletablePage) {
+            expiredPage = firstPage;
+            expiryMillis = nowMillis;
+        }
+        if (nowMillis - expiryMillis >= archive.getPorts().deletionDelayMillis()) {
+            deletablePage = expiredPage;
+        }
+    }
+
     /** Deletes only under this cluster's prefix. It repeats after an interval, because pins expire and a former store can return. */
     private void deleteExpiredObjects(ArchiveCatalog catalog, long nowMillis) {
-        long firstPage = catalog.bounds().firstPage();
+        long firstPage = Math.min(deletablePage, catalog.bounds().firstPage());
         if (firstPage > deletedPage || (firstPage > 0 && nowMillis - deletionMillis >= DELETION_INTERVAL_MILLIS)) {
             deletionMillis = nowMillis;
             for (ArchiveLocation location : catalog.locations()) {

@@ -256,6 +256,7 @@ public final class NodeProcess {
                         readThreads.createExecutor(delayNanos),
                         Runnable::run,
                         ArchiveLimits.MAX,
+                        ArchivePorts.DELETION_DELAY_MILLIS,
                         node.hasProductionStorage() ? null : LOCAL_HISTORY_MILLIS));
         return NodeStorage.open(config, ports);
     }
