@@ -51,6 +51,8 @@ the estimate then moves by up to that tolerance, or follows that clock if it dri
 
 A model acting as an independent tester then showed that the fix had no effect if a slew of 8% began before the two sites failed. Their last samples count for 10 s, and are relative to the slewed clock. Together with the local sample they moved the estimate
 beyond that tolerance. The gain is now also removed from the samples of sites that are not heard (`ignoresAFastSlewThatStartedBeforeTwoSitesFailed`).
+A restart of the slewed node had the same effect, because the stored estimate gains the slew of the downtime. The tolerance now includes the least distance that the restarted estimate has had from another clock, up to 2 s.
+That error stays, but no longer grows (`ignoresASlewAfterARestartWhileTwoSitesAreAbsent`): 0.8 s on real processes, instead of 6.2 s after a minute. A node that starts more than 2 s from both other clocks is in the case of [F12](F12-restart-adopts-slow-clock.md).
 
 ## What remains
 

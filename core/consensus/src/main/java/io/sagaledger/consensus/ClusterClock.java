@@ -61,6 +61,9 @@ final class ClusterClock {
     /** How far the estimate was lowered by samples that may have been delayed. It rises again if later samples allow it. */
     private long provisionalDecreaseMillis;
 
+    /** Bounds the slew that the first estimate includes, which nobody has measured. It is the least distance from another clock since then. */
+    private long startErrorMillis = MAX_SKEW_MILLIS;
+
     private boolean hasMajoritySample;
     private long majoritySampleNanos;
 
@@ -197,10 +200,12 @@ final class ClusterClock {
         }
         long gainMillis = slewMeter.takeGainMillis();
         long unslewedOffsetMillis = slewedOffsetMillis - gainMillis;
-        boolean confirmed = Arrays.stream(heardSites)
-                .anyMatch(site -> Math.abs(siteOffsetMillis[site] - unslewedOffsetMillis)
-                        <= MAX_UNSLEWED_DISTANCE_MILLIS + sampleErrorMillis[site]);
-        if (!confirmed) {
+        long distanceMillis = Arrays.stream(heardSites)
+                .mapToLong(site -> Math.abs(siteOffsetMillis[site] - unslewedOffsetMillis) - sampleErrorMillis[site])
+                .min()
+                .orElseThrow();
+        startErrorMillis = Math.clamp(distanceMillis, 0, startErrorMillis);
+        if (distanceMillis > MAX_UNSLEWED_DISTANCE_MILLIS + startErrorMillis) {
             return slewedOffsetMillis;
         }
         for (int site = 0; site < SITE_COUNT; site++) {

@@ -103,6 +103,23 @@ class ClusterClockTest {
         assertExactLogTime(startThreeSitesWithDrift(ownerRatePpm, followerRatePpm));
     }
 
+    /** The stored offset includes the slew of the downtime. */
+    @Test
+    void ignoresASlewAfterARestartWhileTwoSitesAreAbsent() {
+        TestCluster cluster = startThreeSitesWithDrift(-83_333);
+        cluster.runFor(15_000);
+        TestNode node = cluster.getMemberNodes(0).getFirst();
+        OptionalLong offsetMillis = node.consensus.getClockStatus().confirmedOffsetMillis();
+        node.crashProcess();
+        cluster.runFor(4_000);
+        node.disk.diskState = DiskState.INTACT;
+        node.startOnSameClock(offsetMillis);
+        cluster.runFor(120_000);
+
+        assertThat(node.consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(node.getWallMillis() - cluster.getWallMillis(), within(500L));
+    }
+
     @Test
     void ignoresTheSlewOfAnOwnerDuringItsIsolationWhileTwoSitesAreAbsent() {
         TestCluster cluster = startThreeSitesWithDrift(-30_000);
