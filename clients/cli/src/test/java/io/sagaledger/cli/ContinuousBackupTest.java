@@ -48,8 +48,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,7 @@ import picocli.CommandLine;
 /** Loses a site and then the archive for a while, both under load, loses the whole cluster, and restores from the archive alone. */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ContinuousBackupTest {
     private static final int SHARD_COUNT = 5;
     private static final int ACCOUNT_COUNT = 20;
@@ -226,8 +230,11 @@ class ContinuousBackupTest {
         assertStateAtCut(client, cutTime);
     }
 
+    /** Runs last and stops the other restored cluster, because two cores cannot run ten nodes. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void restoresToTimeWithinTheOutage(@TempDir Path directory) throws Exception {
+        restored.close();
         try (LocalCluster earlier = LocalCluster.createFromBackup(
                         directory.resolve("earlier"),
                         RESTORED_OPTIONS,
