@@ -15,6 +15,8 @@ final class OptionValues {
     /** Keeps a value such as {@code -Vabc} from counting as the option {@code -V}, in {@code command} and its subcommands. */
     static void allowLeadingHyphens(CommandLine command) {
         CommandSpec spec = command.getCommandSpec();
+        // As a cluster of short options, a positional value such as -Vabc would print the version and exit with 0.
+        spec.parser().posixClusteredShortOptionsAllowed(false);
         // An option with several values would consume all later options.
         spec.parser()
                 .allowOptionsAsOptionParameters(spec.options().stream()

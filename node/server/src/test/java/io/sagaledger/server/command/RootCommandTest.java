@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -91,6 +92,32 @@ class RootCommandTest {
                 .isEqualTo(CommandLine.ExitCode.USAGE);
         assertThat(errors.toString().lines()).first().asString().contains(expectedOption);
         assertThat(command.result).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-Vabc", "-habc", "-hV", "-xabc"})
+    void refusesAPositionalValueWithALeadingHyphenUnlessItFollowsTheDelimiter(String value) {
+        var output = new StringWriter();
+        var errors = new StringWriter();
+        root.setOut(new PrintWriter(output)).setErr(new PrintWriter(errors));
+
+        assertThat(RootCommand.executeCommand(root, "pay", value)).isEqualTo(CommandLine.ExitCode.USAGE);
+        assertThat(errors.toString().lines()).first().asString().contains(value);
+        assertThat(output.toString()).isEmpty();
+        assertThat(command.result).isEmpty();
+
+        assertThat(RootCommand.executeCommand(root, "pay", "--", value)).isZero();
+        assertThat(command.ids).containsExactly(value);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-h,Usage: sagaledger pay", "-V,sagaledger"})
+    void acceptsASingleShortOption(String option, String expectedPrefix) {
+        var output = new StringWriter();
+        root.setOut(new PrintWriter(output));
+
+        assertThat(RootCommand.executeCommand(root, "pay", option)).isZero();
+        assertThat(output.toString()).startsWith(expectedPrefix);
     }
 
     @Test
