@@ -217,6 +217,30 @@ class BatchTest extends GatewayTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'status':'frozen'                       | 200
+            'status':'closed'                       | 200
+            'status':'open'                         | 429
+            'status':'frozen','limits':{'daily':1}  | 429
+            'status':'unknown'                      | 429
+            """)
+    void admitsAFreezeOrClosureBeforeNewWritesInAnOverload(String fields, int expectedStatus) throws Exception {
+        exceedShare();
+        // Both updates together add 2 ms to the backlog.
+        gateway.getQueues().forEachQueue((_, queue) -> queue.setRate(ParticipantQueue.WRITE_COST / 0.001));
+        DuplexClient batch = openBatch("");
+        batch.writeJson("{'op':'update_account','id':1," + fields + "}\n");
+        batch.endRequest();
+
+        int lineStatus = readStatuses(batch).get(0);
+        int requestStatus = sendUnchecked(
+                        buildRequest(FakeBackend.PAYER_TOKEN, "PATCH /v1/accounts/1", "{" + fields + "}"))
+                .statusCode();
+
+        assertThat(new int[] {lineStatus, requestStatus}).containsOnly(expectedStatus);
+    }
+
     /** Fills the payer's queue with 0.2 s of work, and stops its clock. */
     private void exceedShare() throws Exception {
         sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");

@@ -258,7 +258,7 @@ final class BatchStream implements ExchangeListener {
                         > MAX_WAITING_FAN_OUT_BYTES) {
             return false;
         }
-        return switch (queue.admitOperation(operation.spec().workClass(), length, source)) {
+        return switch (queue.admitOperation(operation.resolveWorkClass(() -> fields), length, source)) {
             case ADMITTED -> tryExecuteOperation(operation, fields);
             case DELAYED -> false;
             case REFUSED -> {

@@ -10,6 +10,7 @@ import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -36,7 +37,8 @@ final class OperationEndpoint {
         BodyAggregator.readBody(context, request, body -> {
             ParticipantQueue queue =
                     context.gateway().queues().getQueue(request.credential().principal());
-            if (queue.admitOperation(operation.spec().workClass(), body.length, ParticipantQueue.Source.SINGLE_REQUEST)
+            WorkClass workClass = operation.resolveWorkClass(() -> collectFields(request, body));
+            if (queue.admitOperation(workClass, body.length, ParticipantQueue.Source.SINGLE_REQUEST)
                     != ParticipantQueue.Outcome.ADMITTED) {
                 context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
                 return;

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Access;
+import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
@@ -8,11 +9,14 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One route of an operation in {@link Operations}. */
@@ -53,6 +57,19 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
     /** Returns whether the operation's writes carry a deadline. Its key, if it takes one, is optional. */
     public boolean isFenced() {
         return Request.Fenceable.class.isAssignableFrom(spec.type());
+    }
+
+    /** Returns the class under which a call is admitted. Only that of an account's update depends on {@code fields}, so no other call is parsed. */
+    public WorkClass resolveWorkClass(Supplier<Fields> fields) {
+        if (!hasType(UpdateAccount.class)) {
+            return spec.workClass();
+        }
+        try {
+            return UpdateAccount.parseFields(fields.get()).getWorkClass();
+        } catch (ApiException _) {
+            // An invalid update is charged like any other, and its execution reports the error.
+            return spec.workClass();
+        }
     }
 
     public Access getAccess() {

@@ -48,7 +48,7 @@ public record UpdateAccount(
         this(account, status, limits, ANY_VERSION);
     }
 
-    private static UpdateAccount parseFields(RequestFields fields) {
+    public static UpdateAccount parseFields(RequestFields fields) {
         AccountStatus status = fields.hasValue(Field.STATUS) ? parseStatus(fields) : null;
         return new UpdateAccount(
                 fields.getPositiveInteger(Field.ID),
