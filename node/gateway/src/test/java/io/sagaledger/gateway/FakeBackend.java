@@ -327,30 +327,40 @@ class FakeBackend implements Backend {
                                 "POST",
                                 "/v1/deferred",
                                 Access.OPERATOR,
-                                (_, body) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body)))
-                        .withDeferredAuditing("deferred"),
+                                (_, body, _) ->
+                                        CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body)))
+                        .withDeferredAuditing("deferred")
+                        .withFencing(),
+                new ExtraRoute(
+                                "POST",
+                                "/v1/audited",
+                                Access.OPERATOR,
+                                (_, body, _) ->
+                                        CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body)))
+                        .withAuditing("audited")
+                        .withFencing(),
                 new ExtraRoute(
                         "POST",
                         "/echo/{type}",
                         Access.OPERATOR,
-                        (parameters, body) -> CompletableFuture.supplyAsync(
+                        (parameters, body, _) -> CompletableFuture.supplyAsync(
                                 () -> HttpReply.ofContent("text/" + parameters.get("type"), body))),
                 new ExtraRoute(
                         "GET",
                         "/large",
                         Access.OPERATOR,
-                        (_, _) -> CompletableFuture.completedFuture(
+                        (_, _, _) -> CompletableFuture.completedFuture(
                                 HttpReply.ofContent("text/plain", new byte[1 << 20]))),
                 new ExtraRoute(
                         "GET",
                         "/public",
                         Access.PUBLIC,
-                        (_, body) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body))),
+                        (_, body, _) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body))),
                 new ExtraRoute(
                         "GET",
                         "/unavailable",
                         Access.OPERATOR,
-                        (_, _) ->
+                        (_, _, _) ->
                                 CompletableFuture.completedFuture(HttpReply.ofProblem(ErrorCode.NO_QUORUM, "detail"))));
     }
 }

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -263,6 +264,47 @@ class StaleUpdateTest extends GatewayTestBase {
 
         assertThat(backend.fencedWrites).allMatch(write -> write.waitMillis() >= 1_000);
         assertThat(backend.fencedWrites.isEmpty()).isEqualTo(responses.contains("HTTP/1.1 503"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/audited", "/v1/deferred"})
+    void refusesAFencedExtraRouteThatWaitedThroughAPause(String path) throws Exception {
+        CompletableFuture<Void> resume = pauseEventLoops(eventLoops);
+        Socket socket = sendRaw(formatPost(path));
+        Thread.sleep(PAUSE_MILLIS);
+        resume.complete(null);
+
+        assertThat(readResponses(socket)).startsWith("HTTP/1.1 503").contains("no_quorum");
+        assertThat(backend.requests).isEmpty();
+        Thread.sleep(PAUSE_MILLIS);
+        assertThat(exchangeRaw(formatPost(path))).startsWith("HTTP/1.1 200");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAFencedExtraRouteWhoseAuditRecordIsDelayed(boolean paused) throws Exception {
+        backend.deferredRequests = RecordAction.class::isInstance;
+        Socket socket = sendRaw(formatPost("/v1/audited"));
+        Runnable recordResponse = backend.deferredResponses.take();
+
+        CompletableFuture<Void> resume = pauseEventLoops(paused ? eventLoops : List.of());
+        Thread.sleep(paused ? PAUSE_MILLIS : FencedWrite.TIMEOUT_MILLIS + 100);
+        resume.complete(null);
+        recordResponse.run();
+
+        assertThat(readResponses(socket)).startsWith("HTTP/1.1 503").contains("no_quorum");
+    }
+
+    @Test
+    void runsAFencedExtraRouteWithDeferredAuditingWithoutAQuorum() throws Exception {
+        backend.hasQuorum = false;
+        Thread.sleep(2 * PAUSE_MILLIS);
+
+        assertThat(exchangeRaw(formatPost("/v1/deferred"))).startsWith("HTTP/1.1 200");
+    }
+
+    private static String formatPost(String path) {
+        return "POST " + path + HEADERS + "Connection: close\r\nContent-Length: 0\r\n\r\n";
     }
 
     private String exchangePipelinedUpdate(long delayMillis) throws Exception {

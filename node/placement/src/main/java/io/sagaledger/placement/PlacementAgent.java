@@ -104,6 +104,11 @@ public final class PlacementAgent {
 
     /** Records a move of the replica of {@code shard} in the site of {@code destination}, if the other four are healthy. */
     public CompletableFuture<ClusterMap> startMove(int shard, int destination) {
+        return startMove(shard, destination, () -> {});
+    }
+
+    /** Runs {@code precondition} after it has read the map, and records nothing if that throws. */
+    public CompletableFuture<ClusterMap> startMove(int shard, int destination, Runnable precondition) {
         int controlShard = map.topology().sharding().getControlShard();
         if (shard < 0 || shard > controlShard) {
             return CompletableFuture.failedFuture(new PlacementException(
@@ -111,6 +116,7 @@ public final class PlacementAgent {
         }
         return control.queryHealth(shard)
                 .thenCompose(health -> changeMap(builder -> {
+                    precondition.run();
                     List<String> unhealthySites = health.listOtherUnhealthySites(destination);
                     ClusterMap.Move unfinished = builder.getBase().moves().get(shard);
                     if (unfinished != null && health.isHealthyOn(unfinished.destination())) {

@@ -3,6 +3,7 @@ package io.sagaledger.server;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.access.OperatorTokenFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
@@ -12,6 +13,7 @@ import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.server.placement.Membership;
+import io.sagaledger.server.thread.Mailbox;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
@@ -108,6 +110,10 @@ public final class Node implements AutoCloseable {
 
     Membership getMembership() {
         return context.membership;
+    }
+
+    Mailbox<PlacementAgent> getPlacementMailbox() {
+        return context.threads.placement;
     }
 
     private void startComponents() throws IOException {

@@ -2,7 +2,9 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.HttpReply;
+import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.operation.InputFence;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.OperatorAction;
 import io.sagaledger.model.Response;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs extra routes, and records their calls in the audit log. Confined to one event loop. */
@@ -29,10 +32,15 @@ final class ExtraRouteAuditor {
     }
 
     CompletionStage<HttpReply> executeRoute(
-            ExtraRoute route, Principal principal, Map<String, String> parameters, byte[] body) {
+            ExtraRoute route, Exchange exchange, Principal principal, Map<String, String> parameters, byte[] body) {
+        Runnable deadlineCheck = route.fenced() ? InputFence.startDeadline(exchange) : () -> {};
+        Supplier<CompletionStage<HttpReply>> handler = () -> {
+            deadlineCheck.run();
+            return route.handler().handleRequest(parameters, body, deadlineCheck);
+        };
         ExtraRoute.Auditing auditing = route.auditing();
         if (auditing == null) {
-            return route.handler().handleRequest(parameters, body);
+            return handler.get();
         }
         var request = new RecordAction(principal.tokenId(), describeCall(auditing.action(), route, parameters, body));
         if (auditing.deferred()) {
@@ -43,7 +51,7 @@ final class ExtraRouteAuditor {
                             hasMajority -> {
                                 Response.Problem refusal = findRefusal(principal, hasMajority);
                                 return refusal == null
-                                        ? route.handler().handleRequest(parameters, body)
+                                        ? handler.get()
                                         : CompletableFuture.completedFuture(
                                                 new HttpReply.Problem(ApiException.of(refusal)));
                             },
@@ -59,9 +67,18 @@ final class ExtraRouteAuditor {
         }
         CompletableFuture<Response> recorded = new CompletableFuture<>();
         context.backendClient().submitRequest(principal, request, recorded::complete);
-        return recorded.thenCompose(response -> isRefusal(response)
-                ? CompletableFuture.completedFuture(new HttpReply.Problem(ApiException.of((Response.Problem) response)))
-                : route.handler().handleRequest(parameters, body));
+        return recorded.thenCompose(response -> {
+            if (isRefusal(response)) {
+                return CompletableFuture.completedFuture(
+                        new HttpReply.Problem(ApiException.of((Response.Problem) response)));
+            }
+            // An interruption can also fall into the wait for the record. A deferred route omits this check, because it
+            // must work without a quorum.
+            if (route.fenced()) {
+                InputFence.checkInput(exchange);
+            }
+            return handler.get();
+        });
     }
 
     /** No shard checks the token of a route with deferred auditing, so the connected nodes do. */

@@ -119,14 +119,15 @@ final class NodeEndpoints {
         request.query().forEach((name, values) -> parameters.putIfAbsent(name, values.getFirst()));
         Principal principal = request.credential().principal();
         if (route.access() == Access.PUBLIC) {
-            var _ = auditor.executeRoute(route, principal, parameters, new byte[0])
+            var _ = auditor.executeRoute(route, request.exchange(), principal, parameters, new byte[0])
                     .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
         } else {
             BodyAggregator.readBody(
                     context,
                     request,
                     body -> serveWithReservation(
-                            request, () -> auditor.executeRoute(route, principal, parameters, body)));
+                            request,
+                            () -> auditor.executeRoute(route, request.exchange(), principal, parameters, body)));
         }
     }
 

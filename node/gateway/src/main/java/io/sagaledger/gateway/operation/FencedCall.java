@@ -2,7 +2,6 @@ package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.http.Exchange;
-import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -40,17 +39,7 @@ record FencedCall(
         String key = fields.hasValue(Field.KEY) ? fields.getKeySpelling() : null;
         // The clock is read first, so that a pause after the check counts against the deadline.
         long deadlineMillis = backend.getLogTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
-        if (exchange.isInputStale()) {
-            throw ApiException.of(
-                    ErrorCode.NO_QUORUM,
-                    "The request waited while this node was paused or had no quorum. It had no effect.");
-        }
-        long inputWaitMillis = TimeUnit.NANOSECONDS.toMillis(exchange.getStallWaitNanos());
-        if (exchange.isPipelined() && inputWaitMillis > FencedWrite.TIMEOUT_MILLIS) {
-            throw ApiException.of(
-                    ErrorCode.NO_QUORUM,
-                    "The update waited too long behind earlier requests of its connection. It had no effect.");
-        }
+        long inputWaitMillis = InputFence.checkInput(exchange);
         long expiryNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
         long waitMillis = backend.getFeatureLevel() >= FeatureLevel.LEVEL_4

@@ -55,7 +55,7 @@ public final class BackupRoutes {
 
     public List<ExtraRoute> createRoutes() {
         return List.of(
-                new ExtraRoute("GET", "/v1/backup", Access.ADMIN, (_, _) -> describeNode()),
+                new ExtraRoute("GET", "/v1/backup", Access.ADMIN, (_, _, _) -> describeNode()),
                 createReplicaRoute("PUT", "", BackupRoutes::registerBackup).withAuditing("backup"),
                 createReplicaRoute("POST", "/capture", requireRegistration(BackupRoutes::captureCut)),
                 createReplicaRoute("GET", "/{part}/{block}", requireRegistration(BackupRoutes::readBlock)),
@@ -95,7 +95,7 @@ public final class BackupRoutes {
     }
 
     private ExtraRoute createReplicaRoute(String method, String pathSuffix, ReplicaHandler handler) {
-        return new ExtraRoute(method, "/v1/backup/{cut}/{shard}" + pathSuffix, Access.ADMIN, (parameters, _) -> {
+        return new ExtraRoute(method, "/v1/backup/{cut}/{shard}" + pathSuffix, Access.ADMIN, (parameters, _, _) -> {
             CompletableFuture<HttpReply> reply = new CompletableFuture<>();
             dispatchRequest(parameters, handler, reply::complete);
             return reply.orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);

@@ -73,13 +73,13 @@ public final class ConsoleRoutes {
     }
 
     private static ExtraRoute createJsonRoute(String path, Supplier<byte[]> body) {
-        return new ExtraRoute("GET", path, Access.OPERATOR, (_, _) -> completedFuture(HttpReply.ofJson(body.get())));
+        return new ExtraRoute("GET", path, Access.OPERATOR, (_, _, _) -> completedFuture(HttpReply.ofJson(body.get())));
     }
 
     private static ExtraRoute createFileRoute(String path, String fileName, String mediaType) {
         try (InputStream input = Objects.requireNonNull(ConsoleRoutes.class.getResourceAsStream(fileName), fileName)) {
             HttpReply reply = new HttpReply.Content(mediaType + "; charset=utf-8", input.readAllBytes(), HEADERS);
-            return new ExtraRoute("GET", path, Access.PUBLIC, (_, _) -> completedFuture(reply));
+            return new ExtraRoute("GET", path, Access.PUBLIC, (_, _, _) -> completedFuture(reply));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

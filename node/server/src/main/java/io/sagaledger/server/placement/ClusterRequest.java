@@ -16,17 +16,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The parameters and body fields of a cluster route. Invalid input throws {@link IllegalArgumentException}. */
-record ClusterRequest(ObjectNode fields) {
+record ClusterRequest(ObjectNode fields, Runnable deadlineCheck) {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    static ClusterRequest parse(Map<String, String> parameters, byte[] body, Set<String> fieldNames) {
+    static ClusterRequest parse(
+            Map<String, String> parameters, byte[] body, Set<String> fieldNames, Runnable deadlineCheck) {
         ObjectNode fields = body.length == 0 ? JSON.createObjectNode() : parseObject(body);
         parameters.forEach(fields::put);
         fields.fieldNames().forEachRemaining(name -> checkField(fieldNames.contains(name), name, "is unknown"));
-        return new ClusterRequest(fields);
+        return new ClusterRequest(fields, deadlineCheck);
     }
 
     private static ObjectNode parseObject(byte[] body) {
@@ -37,6 +38,10 @@ record ClusterRequest(ObjectNode fields) {
         } catch (IOException exception) {
             throw new IllegalArgumentException("body is not valid JSON", exception);
         }
+    }
+
+    void checkDeadline() {
+        deadlineCheck.run();
     }
 
     String getText(String name) {

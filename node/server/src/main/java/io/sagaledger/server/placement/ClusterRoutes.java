@@ -60,38 +60,47 @@ public final class ClusterRoutes {
                         "GET", "", Set.of(), _ -> CompletableFuture.completedFuture(formatMap(membership.getMap()))),
                 createRoute("GET", "/plan", Set.of("exclude"), this::planMoves),
                 createRoute("PUT", "/nodes/{node}", Set.of("node", "host", "api_port", "peer_port"), this::putNode)
-                        .withAuditing("put_node"),
+                        .withAuditing("put_node")
+                        .withFencing(),
                 createRoute(
                                 "DELETE",
                                 "/nodes/{node}",
                                 Set.of("node"),
-                                request -> changeMap(builder -> builder.removeNode(request.getNode("node"))))
-                        .withAuditing("remove_node"),
+                                request -> changeMap(request, builder -> builder.removeNode(request.getNode("node"))))
+                        .withAuditing("remove_node")
+                        .withFencing(),
                 createRoute(
                                 "PUT",
                                 "/drains/{target}",
                                 Set.of("target"),
                                 request -> changeMap(
+                                        request,
                                         builder -> builder.drainNodes(request.getTargetNodes(builder.getBase()))))
-                        .withAuditing("drain"),
+                        .withAuditing("drain")
+                        .withFencing(),
                 createRoute(
                                 "DELETE",
                                 "/drains/{target}",
                                 Set.of("target"),
                                 request -> changeMap(
+                                        request,
                                         builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase()))))
-                        .withAuditing("undrain"),
+                        .withAuditing("undrain")
+                        .withFencing(),
                 createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove)
-                        .withAuditing("move_shard"),
+                        .withAuditing("move_shard")
+                        .withFencing(),
                 createRoute(
                                 "POST",
                                 "/finalize-upgrade",
                                 Set.of(),
                                 _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization))
-                        .withAuditing("finalize_upgrade"),
+                        .withAuditing("finalize_upgrade")
+                        .withFencing(),
                 createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
                 createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery)
-                        .withDeferredAuditing("force_recovery"));
+                        .withDeferredAuditing("force_recovery")
+                        .withFencing());
     }
 
     private CompletableFuture<ObjectNode> planMoves(ClusterRequest request) {
@@ -106,7 +115,7 @@ public final class ClusterRoutes {
                 request.getText("host"),
                 request.getInt("api_port"),
                 request.getInt("peer_port"));
-        return changeMap(builder -> {
+        return changeMap(request, builder -> {
             address.checkUnused(membership.listAddresses(builder.getBase()));
             builder.putNode(
                     address.node(), new ClusterMap.Address(address.host(), address.apiPort(), address.peerPort()));
@@ -116,7 +125,7 @@ public final class ClusterRoutes {
     private CompletableFuture<ObjectNode> startMove(ClusterRequest request) {
         int shard = request.getInt("shard");
         int destination = request.getNode("destination");
-        return callAgent(agent -> agent.startMove(shard, destination));
+        return callAgent(agent -> agent.startMove(shard, destination, request::checkDeadline));
     }
 
     private CompletableFuture<ObjectNode> forceRecovery(ClusterRequest request) {
@@ -133,8 +142,12 @@ public final class ClusterRoutes {
                 node -> ClusterJson.formatLocalState(config.self().node(), membership.getMap(), node, tls));
     }
 
-    private CompletableFuture<ObjectNode> changeMap(Consumer<ClusterMapBuilder> change) {
-        return callAgent(agent -> agent.changeMap(change));
+    /** The deadline is checked after the map is read. From then on, any other change makes the compare-and-set fail. */
+    private CompletableFuture<ObjectNode> changeMap(ClusterRequest request, Consumer<ClusterMapBuilder> change) {
+        return callAgent(agent -> agent.changeMap(builder -> {
+            request.checkDeadline();
+            change.accept(builder);
+        }));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
@@ -155,8 +168,9 @@ public final class ClusterRoutes {
                 method,
                 "/v1/cluster" + path,
                 Access.OPERATOR,
-                (parameters, body) -> CompletableFuture.completedFuture(body)
-                        .thenCompose(content -> handler.apply(ClusterRequest.parse(parameters, content, fieldNames)))
+                (parameters, body, deadlineCheck) -> CompletableFuture.completedFuture(body)
+                        .thenCompose(content ->
+                                handler.apply(ClusterRequest.parse(parameters, content, fieldNames, deadlineCheck)))
                         .thenApply(json -> HttpReply.ofJson((json + "\n").getBytes(StandardCharsets.UTF_8)))
                         .exceptionally(ClusterRoutes::formatFailure));
     }
