@@ -15,4 +15,4 @@ A replica that lags by over a minute, as in a site that is cut off but reaches t
 
 ## Test
 
-`TieredHistoryTest.keepsExpiredObjectsForAMinuteForALaggingReplica`. The other storage tests run without the delay, so that those which expect an object to survive still reach the deletion.
+`TieredHistoryTest.keepsExpiredObjectsForAMinuteForALaggingReplica`; `keepsExpiredObjectsForAReplicaThatLagsForMinutes` is expected to fail. The other storage tests run without the delay, so that those which expect an object to survive still reach the deletion.

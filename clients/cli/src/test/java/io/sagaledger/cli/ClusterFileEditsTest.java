@@ -90,17 +90,17 @@ class ClusterFileEditsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "replace-node s5n1 --host b.example, 400",
-        "replace-node s5n1 --host b.example, 503",
-        "add-node s1n2 --host b.example, 400",
-        "add-node s1n2 --host b.example, 504",
-        "remove-node s5n1, 409"
+        "replace-node s5n1 --host b.example, 400, 1",
+        "replace-node s5n1 --host b.example, 503, 1",
+        "add-node s1n2 --host b.example, 400, 1",
+        "add-node s1n2 --host b.example, 504, 4",
+        "remove-node s5n1, 409, 1"
     })
-    void changesNoFileIfTheClusterDoesNotConfirm(String command, int status) throws IOException {
+    void changesNoFileIfTheClusterDoesNotConfirm(String command, int status, int expectedExitCode) throws IOException {
         Map<Path, String> expectedFiles = readFiles();
         writeStatus = status;
 
-        assertThat(runCommand(command)).isEqualTo(1);
+        assertThat(runCommand(command)).isEqualTo(expectedExitCode);
 
         assertThat(receivedWrites).isNotEmpty();
         assertThat(readFiles()).isEqualTo(expectedFiles);

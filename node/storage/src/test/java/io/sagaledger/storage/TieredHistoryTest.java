@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class TieredHistoryTest {
     private static final int SEGMENT_BYTES = StorageSizes.SMALL.historySegmentBytes();
@@ -544,21 +547,37 @@ class TieredHistoryTest {
 
     @Test
     void keepsExpiredObjectsForAMinuteForALaggingReplica() throws IOException {
-        TestNode owner = shard.cluster.nodes.getFirst();
-        owner.deletionDelayMillis = ArchivePorts.DELETION_DELAY_MILLIS;
-        owner.restartProcess();
-        shard.setUrl(ArchivingShard.URL);
-        archiveEntries();
-        List<String> expiredKeys = shard.listKeys(".pages");
-        shard.laggingNode = 2;
+        List<String> expiredKeys = startExpiryWithALaggingReplica();
 
-        shard.historySeconds = 10;
         shard.runSeconds(59, 0);
 
         assertThat(shard.countRecords(1)).isEqualTo(0);
         shard.replicas.getLast().verifyRecords();
         shard.runSeconds(65, 0);
         assertThat(shard.listKeys(".pages")).doesNotContainAnyElementsOf(expiredKeys);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F257", withExceptions = MultipleFailuresError.class)
+    void keepsExpiredObjectsForAReplicaThatLagsForMinutes() throws IOException {
+        startExpiryWithALaggingReplica();
+        shard.replicas.getLast().verifyRecords();
+
+        shard.runSeconds(124, 0);
+
+        assertAll(shard.replicas.getLast()::verifyRecords);
+    }
+
+    /** Returns the keys of the segments that are about to expire. */
+    private List<String> startExpiryWithALaggingReplica() throws IOException {
+        TestNode owner = shard.cluster.nodes.getFirst();
+        owner.deletionDelayMillis = ArchivePorts.DELETION_DELAY_MILLIS;
+        owner.restartProcess();
+        shard.setUrl(ArchivingShard.URL);
+        archiveEntries();
+        shard.laggingNode = 2;
+        shard.historySeconds = 10;
+        return shard.listKeys(".pages");
     }
 
     @Test
