@@ -87,7 +87,9 @@ class GenerationOrderTest {
         cluster.runFor(10_000);
 
         List<LogEntry> keptEntries = staleNode.consensus.findCommittedEntries(0, 0, Long.MAX_VALUE);
+        int owner = cluster.findOwner(0);
         assertAll(
+                () -> assertThat(owner).isNotEqualTo(NodeIds.NONE),
                 () -> assertThat(forcedGeneration).isGreaterThan(missedGeneration),
                 () -> assertThat(members)
                         .map(node -> node.fencedReplicas.size())

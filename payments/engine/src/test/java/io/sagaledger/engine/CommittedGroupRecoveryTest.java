@@ -200,9 +200,18 @@ class CommittedGroupRecoveryTest {
     @Test
     @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
     void paysARestartedLegWhosePayerWasFrozenAfterTheCommit() {
+        assertPayeesPaidAfterOperatorSets(AccountStatus.FROZEN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F86", withExceptions = MultipleFailuresError.class)
+    void paysARestartedLegWhosePayerWasClosedAfterTheCommit() {
+        assertPayeesPaidAfterOperatorSets(AccountStatus.CLOSED);
+    }
+
+    private void assertPayeesPaidAfterOperatorSets(AccountStatus payerStatus) {
         restartCommittedLeg(
-                Principal.OPERATOR,
-                new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION));
+                Principal.OPERATOR, new UpdateAccount(PAYERS[1], payerStatus, null, UpdateAccount.ANY_VERSION));
 
         fixture.assertNothingOpen();
         List<Long> balances = fixture.listBalances(PAYEES);
