@@ -51,3 +51,15 @@ One run each of 0.3.0 and commit 4374c521, which has the changes to admission, h
 | `peak --rate 60000 --duration-s 50 --fault 10:delay=200:s2 --fault 30:heal` | 901 to 1,326 | 2,461 to 4,771 |
 
 The last row's loss is in the first four seconds of the delay. Its likely cause, which was not isolated, is that [K15](bugs/K15-collapse-on-full-links.md)'s fix recognizes a longer route later.
+
+The first four rows ran once more on e204ff02, after the last change to admission ([F252](bugs/F252-gateway-admits-freeze-as-new-write.md)), without CPU steal. None had a miss or a violation.
+
+| Workload | p99, ms | Maximum, ms |
+|---|---|---|
+| `peak` through a site's loss and return | 440 | 1,253 |
+| `noisy-neighbor` | 465 | 667 |
+| `storm` | 761 | 1,778 |
+| `zombie` | 899 | 2,238 |
+
+A payroll of 1 M lines from one payer, on 5 x 1 nodes with 20 shards and `wan` delays, completed without a refusal in 5.6 s as a stream, and in 5.1 s with a `Content-Length` of 71 MB.
+A second bank's 10 transfers/s all completed, within 0.30 s.
