@@ -15,6 +15,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 - `mayHaveVoted` compares a deadline in log time with a generation in wall time, so its rule lapses if log time is over 60 s ahead.
 - A restarted committed leg lists a `payee_approve` step that never happened, and one that repeats a missing debit lists `resolve_payee`.
 - An ordinary power loss during a move can leave a `set-aside-` directory although nothing was lost (six times in ten episodes). The cancellation of a move once got 504 without a fault.
+- After forced recoveries under load, three groups with `payee_closed` had no leg with that reason, probably because that leg was lost, and two named a `failed_leg` without the reason.
+- `force-recovery` may print "Forced" when it times out while a shard waits for the clock. After lost re-replications in three sites, a returning node's map could switch three replicas to empty nodes.
 
 ## Memory and disks
 
@@ -30,6 +32,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - After two restores, a cursor of the first cluster gets 400, because `RestorePoint` keeps only the direct source.
 - `archive reencrypt` can fail once a stopped source's `history/` is removed, if its `backup/` remains and a former archive exists.
+- A copy of the archive counts as complete if it has every segment, even without their indexes. `archive status` reads only the newest base's log, although `restore` may use an earlier base.
+- A `controls/` object that is damaged after its first block is never replaced. 0.3.0's `archive reencrypt` fails on one whose key was removed.
 - Killed uploads leave `.tmp` files that nothing deletes or encrypts again.
 
 ## API and clients

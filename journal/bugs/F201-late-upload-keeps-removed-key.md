@@ -26,6 +26,8 @@ On a real cluster, a log object was replaced by its copy with the old key betwee
 ## What remains
 
 The cuts from the replaced object to the next base need the old key. `archive status` reports that, and `archive reencrypt` with the old key repairs it.
+A model acting as an independent tester showed the same for a segment of history, which later bases need too: `archive status` passed and `restore` failed. The command now reads one page of each segment with unexpired keys.
+Every cut within `key_hours` needs the old key until the scrub has replaced that segment or `archive reencrypt` has run, and `backup_age_seconds` does not show it.
 A node that restarts during step 4 does not notice the removal. Its scrub then starts again at the newest base, and finds an object that has arrived by then; a later one waits for the daily pass.
 
 Preventing the replacement was rejected. A log object's name has no field for a random id, and 0.3.0 must read it. Conditional uploads need hard links or `If-None-Match`, which not every supported store has, and a late object under a name of its own can still be the one that the chain selects.
@@ -33,5 +35,5 @@ Preventing the replacement was rejected. A log object's name has no field for a 
 ## Test
 
 `EncryptedObjectStoreTest.repeatsAnUploadThatOutlastsAKeyRotation`, `TimeLimitedStoreTest.endsATimedOutUploadAtItsNextProgress` and `ShardUploaderTest.readsTheLogOfTheSuccessorIfALateUploadIsUnreadable`.
-`BackupRepairTest.needsNoLogObjectThatPrecedesTheRemovalOfAKey` and `ContinuousBackupTest.reportsNoCutThatNeedsALogObjectWithARemovedKey` cover the second attempt.
+`BackupRepairTest.needsNoLogObjectThatPrecedesTheRemovalOfAKey` and `ContinuousBackupTest.reportsNoCutThatNeedsAnObjectWithARemovedKey` cover the second attempt.
 `ShardUploaderTest.readsTheLogIfAnAbandonedUploadTakesEffectAfterAKeyRotation` is expected to fail.

@@ -34,6 +34,8 @@ If a node of 0.3.0 starts a generation after an ordinary reboot, upgraded owners
 An owner of 0.3.0 still expires such payments. So does an upgraded one after 1 in 16 recoveries that 0.3.0 forces, if the payee's shard needs more than 4 s. That term can equal one of an unforced recovery, and the log has no other sign of who selected it.
 The runbook therefore upgrades every node before a recovery is forced.
 
+The share of 1 in 16 assumes random terms. A model acting as an independent tester got such a term on every shard when one upgraded node and two of 0.3.0 were forced, because each old node adds 20,000 to the upgraded one's term. It observed the terms, and no expired payment.
+
 ## Tests
 
 In `ReconciliationGuardTest`, four cases of `blocksTimersWithoutATimeoutAfterAGenerationThatMayBeForced` and `blocksTimersUntilTheTimeoutInEveryEpochOfAnUnforcedGenerationBelowLevel4` failed before.

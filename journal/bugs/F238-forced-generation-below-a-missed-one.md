@@ -40,6 +40,8 @@ A recovery that starts a generation within 20 s of the previous one waits for th
 The tester's script failed before the fix, with epochs 127 s ahead after two reboots and ten transfers lost. With the fix its setup cannot build up a lead, so a copy continued after three reboots.
 No epoch was ahead of the clock, only the returning node set its replicas aside, and all ten transfers survived.
 
+On real processes, a second reboot with a site away took 12.6 to 18.6 s, where the documents had promised 2 to 10 s; they now state the wait. The node logs nothing meanwhile. If a second site fails during it, the shard blocks as in [K19](K19-reboots-without-two-sites.md).
+
 ## Tests
 
 `GenerationOrderTest`. Its two cases of missed recoveries failed before the fix. [F239](F239-forced-generation-while-terms-are-ahead.md) remains.

@@ -15,6 +15,8 @@ The control shard commits the map, and its response waits for every shard. `Admi
 
 `AdminClient.callAnyNode` throws `OutcomeUnknownException` if any attempt of a write may have applied. `ClusterApi` remembers that, and every successful write. Any later failure of the command exits with 4.
 
+A connection that fails for another reason than a refusal, a connect timeout or a rejected certificate also gives 4, as with `http` at a TLS port. The client cannot tell that from a lost response.
+
 ## Test
 
 `NodeRemovalTest.exitsWith1OnlyIfNoAttemptCanHaveChangedTheCluster`.

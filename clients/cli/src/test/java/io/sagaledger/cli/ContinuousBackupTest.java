@@ -374,8 +374,10 @@ class ContinuousBackupTest {
         }
     }
 
-    @Test
-    void reportsNoCutThatNeedsALogObjectWithARemovedKey(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"backup/logs/.*/shard-2/.*, 3", "[^/]*/history/2/.*[.]pages, 1000000"})
+    void reportsNoCutThatNeedsAnObjectWithARemovedKey(String pattern, int maxObjectCount, @TempDir Path directory)
+            throws Exception {
         Path copy = directory.resolve("copy");
         FileTrees.copyTree(archive.getObjectDirectory(), copy);
         copyFormerHistory(copy);
@@ -385,12 +387,12 @@ class ContinuousBackupTest {
         Files.writeString(keyFile, newKey);
         String[] command = {"archive", "status", "--archive=file://" + copy, "--key-file=" + keyFile};
         assertThat(Main.executeCommand(command)).isZero();
-        List<String> keys = archive.listKeys().stream()
-                .filter(key -> key.matches("backup/logs/.*/shard-2/.*"))
-                .toList();
+        List<String> keys =
+                archive.listKeys().stream().filter(key -> key.matches(pattern)).toList();
 
         // A single one may overlap the object of another uploader.
-        for (String key : keys.subList(keys.size() / 2 - 1, keys.size() / 2 + 2)) {
+        int startIndex = Math.max(0, keys.size() / 2 - maxObjectCount / 2);
+        for (String key : keys.subList(startIndex, Math.min(keys.size(), startIndex + maxObjectCount))) {
             Files.copy(
                     archive.getObjectDirectory().resolve(key), copy.resolve(key), StandardCopyOption.REPLACE_EXISTING);
         }

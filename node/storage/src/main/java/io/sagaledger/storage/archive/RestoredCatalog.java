@@ -28,6 +28,11 @@ public final class RestoredCatalog {
         long runTask(HistoryDeletion deletion) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface SegmentCheck {
+        void checkSegments(ShardObjects objects, ArchiveCatalog catalog, long firstPage, long endPage);
+    }
+
     private final ShardObjects objects;
     private final String sourceClusterId;
     private final boolean allowsDeletedKeys;
@@ -82,16 +87,25 @@ public final class RestoredCatalog {
 
     /** Throws like {@link #computeCatalog}, but lists the objects instead of verifying their content. */
     public void checkObjectsExist(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
+        checkSegments(catalog, keyCutoffMillis, ShardObjects::checkSegmentsExist);
+    }
+
+    /** Like {@link #checkObjectsExist}, but reads one page of each segment, and so also fails on a removed key. */
+    public void checkObjectsReadable(ArchiveCatalog catalog, long keyCutoffMillis) throws IOException {
+        checkSegments(catalog, keyCutoffMillis, ShardObjects::checkSegmentsReadable);
+    }
+
+    private void checkSegments(ArchiveCatalog catalog, long keyCutoffMillis, SegmentCheck check) throws IOException {
         if (catalog.bounds().firstIndexedPage() < catalog.bounds().releasedPage()) {
             adaptCatalog(
                     catalog,
                     keyCutoffMillis,
                     null,
-                    restored -> objects.withLocations(restored)
-                            .checkSegmentsExist(
-                                    restored,
-                                    restored.bounds().firstIndexedPage(),
-                                    restored.bounds().releasedPage()));
+                    restored -> check.checkSegments(
+                            objects.withLocations(restored),
+                            restored,
+                            restored.bounds().firstIndexedPage(),
+                            restored.bounds().releasedPage()));
         }
     }
 

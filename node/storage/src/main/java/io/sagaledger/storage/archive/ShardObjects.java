@@ -203,14 +203,27 @@ record ShardObjects(
         while (range.tier() > 0) {
             range = selectRange(readChildren(range), page);
         }
-        readPages(range, range.endPage() - 1, 1);
+        readLastPage(range);
         return range;
     }
 
     /** Throws unless the pages from {@code firstPage} to before {@code endPage} have objects. It reads only those that the current store does not list. */
     void checkSegmentsExist(ArchiveCatalog catalog, long firstPage, long endPage) {
-        findUnlistedSegments(catalog, firstPage, endPage)
-                .forEach(segment -> readPages(segment, segment.endPage() - 1, 1));
+        findUnlistedSegments(catalog, firstPage, endPage).forEach(this::readLastPage);
+    }
+
+    /** Like {@link #checkSegmentsExist}, but reads from every segment, because a listing does not show which key an object has. */
+    void checkSegmentsReadable(ArchiveCatalog catalog, long firstPage, long endPage) {
+        long page = firstPage;
+        while (page < endPage) {
+            ArchivedRange segment = findSegment(catalog, page);
+            readLastPage(segment);
+            page = segment.endPage();
+        }
+    }
+
+    private void readLastPage(ArchivedRange segment) {
+        readPages(segment, segment.endPage() - 1, 1);
     }
 
     /** Returns the segments from {@code firstPage} to before {@code endPage} that the current store does not list. */

@@ -227,8 +227,8 @@ public final class ArchivedCut {
     }
 
     /**
-     * Throws an error that names a part of a base or a segment of history that a restore needs and {@code stores} lack. It does not
-     * verify their content.
+     * Throws an error that names a part of a base or a segment of history that a restore needs and {@code stores} lack. It
+     * reads one page of each segment, and verifies no other content.
      *
      * @param url that of the archive that has this cut
      */
@@ -245,7 +245,10 @@ public final class ArchivedCut {
         }
         long keyCutoffMillis = readRetention().getKeyCutoffMillis(readTime().toEpochMilli());
         BlockingTasks.runInParallel(catalogs.size(), REQUEST_THREAD_COUNT, shard -> {
-            catalogs.get(shard).getObjects().checkHistoryExists(stores, url, histories.get(shard), keyCutoffMillis);
+            catalogs.get(shard)
+                    .getObjects()
+                    .createRestoredCatalog(stores, url)
+                    .checkObjectsReadable(histories.get(shard), keyCutoffMillis);
             return shard;
         });
     }

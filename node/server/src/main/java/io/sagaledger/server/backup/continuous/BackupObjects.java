@@ -141,8 +141,12 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
     /** Throws unless {@code stores} have the history that a restore of {@code catalog} from the archive at {@code url} verifies. */
     void checkHistoryExists(ArchivePorts.StoreProvider stores, String url, ArchiveCatalog catalog, long keyCutoffMillis)
             throws IOException {
+        createRestoredCatalog(stores, url).checkObjectsExist(catalog, keyCutoffMillis);
+    }
+
+    RestoredCatalog createRestoredCatalog(ArchivePorts.StoreProvider stores, String url) {
         // The warnings concern pins.
-        new RestoredCatalog(stores, url, clusterId, shard, false, _ -> {}).checkObjectsExist(catalog, keyCutoffMillis);
+        return new RestoredCatalog(stores, url, clusterId, shard, false, _ -> {});
     }
 
     LogObject readLog(LogName log) throws IOException {
