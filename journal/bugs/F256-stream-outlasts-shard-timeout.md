@@ -21,6 +21,11 @@ The cost is that a stream also ends when such a read would have succeeded later,
 
 The testers suspected the first and the last, which may explain some of their runs.
 
+## Regression
+
+A model acting as an independent tester showed that the fix ended 5 of 20 healthy streams while their bank read an archived statement. A confirmed read that finds a transfer waits behind its participant's reads of the archive.
+After 2.5 s the stream now sends a confirmed read beyond the end of the history, which needs no queue, and an answer to that restarts the 5 s (`staysOpenWhileAConfirmedReadWaitsInAReachableShard`).
+
 ## Tests
 
 `EventStreamTest.endsIfTheConfirmedReadOfAShardGetsNoResponse` and `endsWithoutTheResponseToTheRetryOfAFailedRead`.

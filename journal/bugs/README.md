@@ -166,10 +166,14 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F245: A lost cluster map prevails if the lost generation's clocks were ahead](F245-lost-map-with-clocks-ahead.md)
 - [F247: `cluster` commands exit with 1 after they have changed the cluster](F247-cluster-commands-exit-1-after-a-change.md)
 - [F248: A restore from a copy of the archive omits history that the copy has](F248-restore-omits-history-of-a-copy.md)
+- [F250: A resumed node applies an abandoned cluster command](F250-paused-node-undoes-drain.md)
+- [F251: A positional key that starts with -V or -h exits with 0](F251-positional-key-prints-version.md)
+- [F252: The gateway admits a freeze as a new write](F252-gateway-admits-freeze-as-new-write.md)
 - [F255: After a forced recovery, a key rotation could skip a live segment](F255-live-segment-taken-for-discarded.md)
 - [F256: An event stream stayed open for over 5 s without a shard](F256-stream-outlasts-shard-timeout.md)
 - [F257: Reads got 424 just after a segment expired](F257-expired-object-deleted-under-readers.md)
 - [F258: `restore --time` failed on a log object that it did not need](F258-restore-by-time-needs-late-log-object.md)
+- [F262: One bank's archived cursors delay the other banks' event streams](F262-archived-cursor-blocks-other-streams.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -156,6 +156,32 @@ class EventStreamTest extends GatewayTestBase {
         assertEndsBeforeSecondHeartbeat(stream);
     }
 
+    /** A shard queues a read that has records to return behind its participant's reads of the archive. */
+    @Test
+    void staysOpenWhileAConfirmedReadWaitsInAReachableShard() throws Exception {
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        stream.readLine();
+
+        backend.deferredRequests = request -> request instanceof ListEvents read
+                && read.shard() == 0
+                && read.confirmed()
+                && read.offset() <= backend.events.getFirst().size() + 1;
+
+        List<JsonNode> lines = List.of(stream.readLine(), stream.readLine());
+        backend.deferredRequests = _ -> false;
+        assertThat(backend.deferredResponses).isNotEmpty();
+        assertThat(lines).allMatch(line -> line.has("cursor") && !line.has("error"));
+    }
+
+    /** A shard runs one such read per principal at a time, and a cursor's position can need the archive. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "cursor=now"})
+    void opensAStreamWithTheReadsOfItsOwnParticipant(String query) throws Exception {
+        openEvents(FakeBackend.PAYER_TOKEN, query).readLine();
+
+        assertThat(backend.eventReaders).isNotEmpty().allMatch(reader -> reader.participantId() == 1);
+    }
+
     @Test
     void endsWithoutTheResponseToTheRetryOfAFailedRead() throws Exception {
         Predicate<Request> isLocalRead =

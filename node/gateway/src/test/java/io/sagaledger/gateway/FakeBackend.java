@@ -89,6 +89,8 @@ class FakeBackend implements Backend {
             .toList();
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    /** The principals of the {@link ListEvents} in {@link #requests}. */
+    final Queue<Principal> eventReaders = new ConcurrentLinkedQueue<>();
     /** The envelopes of the writes in {@link #requests}. */
     final Queue<FencedWrite> fencedWrites = new ConcurrentLinkedQueue<>();
     /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
@@ -152,8 +154,12 @@ class FakeBackend implements Backend {
 
     @Override
     public RequestChannel openChannel(Executor eventLoop) {
-        return (_, request, callback) ->
-                submitRequest(request, response -> eventLoop.execute(() -> callback.accept(response)));
+        return (principal, request, callback) -> {
+            if (request instanceof ListEvents) {
+                eventReaders.add(principal);
+            }
+            submitRequest(request, response -> eventLoop.execute(() -> callback.accept(response)));
+        };
     }
 
     /** Calls {@code callback} on any thread. */

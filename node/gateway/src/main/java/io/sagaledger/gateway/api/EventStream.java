@@ -291,6 +291,9 @@ final class EventStream implements ExchangeListener {
                 return;
             }
             unansweredTicks++;
+            if (unansweredTicks == FAILURE_TIMEOUT_TICKS / 2 && pageInFlight && isProbe() && lastFailure == null) {
+                checkReachability();
+            }
             if (unansweredTicks <= FAILURE_TIMEOUT_TICKS || exchange.isClosed()) {
                 return;
             }
@@ -301,6 +304,16 @@ final class EventStream implements ExchangeListener {
                         ErrorCode.NO_QUORUM,
                         "shard=%d has not answered a confirmed read; resume at another site".formatted(shard)));
             }
+        }
+
+        /** A probe that finds a record waits behind its participant's reads of the archive. A read beyond the end of the history does not. */
+        private void checkReachability() {
+            Request request = new ListEvents(shard, Long.MAX_VALUE, 1, true);
+            context.backendClient().submitRequest(credential.principal(), request, response -> {
+                if (response instanceof Response.EventPage && lastFailure == null) {
+                    unansweredTicks = 0;
+                }
+            });
         }
 
         /** Ignores the response, because the next poll meets any failure that lasts. */

@@ -65,8 +65,7 @@ final class EventStreamOpener {
     private void sendProbes() {
         queue.acquireEventStream();
         request.exchange().suspendIdleTimeout();
-        // Events are read as the operator, so no shard would refuse a token whose revocation this node has yet to
-        // apply.
+        // This node may have yet to apply the token's revocation.
         sendProbe(
                 context.gateway().settings().createRefreshRequest(),
                 response ->
@@ -102,7 +101,9 @@ final class EventStreamOpener {
 
     private void sendProbe(Request probe, Consumer<Response> onSuccess) {
         pendingProbeCount++;
-        context.backendClient().submitRequest(Principal.OPERATOR, probe, response -> {
+        // A shard runs one read of events per principal at a time, and a position can need the archive.
+        Principal principal = probe instanceof ListEvents ? request.credential().principal() : Principal.OPERATOR;
+        context.backendClient().submitRequest(principal, probe, response -> {
             if (response instanceof Response.Problem problem) {
                 failure = ApiException.of(problem);
             } else {
