@@ -13,6 +13,8 @@ Objects are deleted one to two minutes after their expiry. Each replica counts t
 
 A replica that lags by over a minute, as in a site that is cut off but reaches the archive, can still answer 424 until it catches up. Asking every replica first would let one absent site stop all deletion.
 
+A model acting as an independent tester showed that a node which started with a fast clock then waited for that false time before any deletion. The start of the delay is now never after the present (`deletesExpiredObjectsAfterAStartWithAFastClock`).
+
 ## Test
 
 `TieredHistoryTest.keepsExpiredObjectsForAMinuteForALaggingReplica`; `keepsExpiredObjectsForAReplicaThatLagsForMinutes` is expected to fail. The other storage tests run without the delay, so that those which expect an object to survive still reach the deletion.

@@ -33,6 +33,9 @@ final class ArchivingShard {
     /** The node that applies no further time or update of the archive, or -1. */
     int laggingNode = -1;
 
+    /** How far the time of the archive's maintenance is ahead of the log. */
+    long clockErrorMillis;
+
     long epoch = 1;
     long timeMillis = 1_000;
     ArchiveCatalog lastProposedCatalog = ArchiveCatalog.EMPTY;
@@ -81,7 +84,9 @@ final class ArchivingShard {
             }
             proposedUpdates.forEach(update -> node.store.applyArchiveUpdate(new ByteReader(update)));
             node.store.maintainArchive(
-                    timeMillis, epoch, node.id == owner ? update -> proposedUpdates.add(update.toByteArray()) : null);
+                    timeMillis + clockErrorMillis,
+                    epoch,
+                    node.id == owner ? update -> proposedUpdates.add(update.toByteArray()) : null);
         }
         proposedUpdates.forEach(update -> lastProposedCatalog = ArchiveCatalog.readFrom(new ByteReader(update)));
         proposedUpdates.clear();

@@ -568,6 +568,19 @@ class TieredHistoryTest {
         assertAll(shard.replicas.getLast()::verifyRecords);
     }
 
+    /** Until a majority is heard, the time is that of the local clock. */
+    @Test
+    void deletesExpiredObjectsAfterAStartWithAFastClock() throws IOException {
+        List<String> expiredKeys = startExpiryWithALaggingReplica();
+        shard.clockErrorMillis = Duration.ofDays(30).toMillis();
+        shard.runSeconds(30, 0);
+        shard.clockErrorMillis = 0;
+
+        shard.runSeconds(200, 0);
+
+        assertThat(shard.listKeys(".pages")).doesNotContainAnyElementsOf(expiredKeys);
+    }
+
     /** Returns the keys of the segments that are about to expire. */
     private List<String> startExpiryWithALaggingReplica() throws IOException {
         TestNode owner = shard.cluster.nodes.getFirst();

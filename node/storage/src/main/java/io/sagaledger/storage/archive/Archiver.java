@@ -296,6 +296,8 @@ public final class Archiver {
             expiredPage = firstPage;
             expiryMillis = nowMillis;
         }
+        // Until a majority is heard, nowMillis is the local clock, which can be ahead.
+        expiryMillis = Math.min(expiryMillis, nowMillis);
         if (nowMillis - expiryMillis >= archive.getPorts().deletionDelayMillis()) {
             deletablePage = expiredPage;
         }
