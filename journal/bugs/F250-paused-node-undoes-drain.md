@@ -27,6 +27,8 @@ Cost: a change that waits through a pause or for 4 s gets 503, which the command
 A delay outside the node, as in [K3](K3-delayed-update-overwrites-freeze.md). A command that is interrupted, rather than timed out, can still take effect until its deadline, unless the node detects a pause or the loss of its quorum first.
 `force-recovery` and `finalize-upgrade` check the deadline when their handler starts, and not again on the thread that executes them.
 
+`force-recovery` makes one attempt per node, so it exits with 3 after such a refusal, and the operator repeats it. A model acting as an independent tester showed that.
+
 ## Tests
 
 `StaleClusterChangeTest`, and in `StaleUpdateTest`, `refusesAFencedExtraRouteThatWaitedThroughAPause` and `refusesAFencedExtraRouteWhoseAuditRecordIsDelayed`. They fail without `withFencing`. The tester's script passed 5 of 5 rounds on real processes.
