@@ -42,9 +42,35 @@ final class ControlClient {
         return MapRevision.of(stored).isNewerThan(MapRevision.of(current)) ? stored : current;
     }
 
-    /** Commits {@code change} with a compare-and-set, and returns the new map. */
+    /** Returns the version of the map in {@code settings}, or 0 if they have none. */
+    long getCommittedVersion(Settings settings) {
+        String value = settings.properties().get(propertyName);
+        return value == null ? 0 : ClusterMapCodec.decodeText(value).version();
+    }
+
+    /** Commits {@code change} with a compare-and-set, and returns the new map. It runs again if only the map's version advanced meanwhile. */
     CompletableFuture<ClusterMap> commitChange(Consumer<ClusterMapBuilder> change) {
-        return readSettings().thenCompose(settings -> commitChange(settings, change));
+        return readSettings().thenCompose(settings -> commitOrRepeatChange(settings, change));
+    }
+
+    private CompletableFuture<ClusterMap> commitOrRepeatChange(Settings settings, Consumer<ClusterMapBuilder> change) {
+        ClusterMap base = selectNewestMap(settings);
+        return commitChange(settings, change).exceptionallyCompose(failure -> {
+            if (!(failure.getCause() instanceof PlacementException refusal)
+                    || refusal.getCode() != ErrorCode.CONFLICT) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return readSettings()
+                    .thenCompose(current -> isAdvancedUnchanged(base, selectNewestMap(current))
+                            ? commitOrRepeatChange(current, change)
+                            : CompletableFuture.failedFuture(failure));
+        });
+    }
+
+    /** Returns whether {@code current} is {@code base} with a later version, as {@link RecoveredMapCommitter} commits it. */
+    private static boolean isAdvancedUnchanged(ClusterMap base, ClusterMap current) {
+        return current.version() > base.version()
+                && MapRevision.of(base.withVersion(current.version())).equals(MapRevision.of(current));
     }
 
     /** Fails with {@code CONFLICT} if the map has changed since {@code settings} were read. */

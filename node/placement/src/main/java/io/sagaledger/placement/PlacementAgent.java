@@ -48,6 +48,7 @@ public final class PlacementAgent {
     private final RemovedShardCleaner cleaner;
     private final ControlClient control;
     private final MoveDriver moves;
+    private final RecoveredMapCommitter recoveredMap;
     private final FailureDetector failures;
     private final FootprintMeter meter;
     private final RereplicationDriver rereplication;
@@ -71,6 +72,7 @@ public final class PlacementAgent {
         replicas = new ReplicaSet(node, storage, cleaner, environment, this::getMap);
         failures = new FailureDetector(node);
         moves = new MoveDriver(node, control, failures);
+        recoveredMap = new RecoveredMapCommitter(control, environment);
         meter = new FootprintMeter(node, control, environment);
         rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;
@@ -138,6 +140,11 @@ public final class PlacementAgent {
                 }));
     }
 
+    /** Reports that the operator has forced this node's recoveries. The agent commits the map once the control shard serves. */
+    public void onRecoveryForced() {
+        recoveredMap.scheduleCommit();
+    }
+
     /** Receives committed settings from any shard, in any order. */
     public void onSettings(Settings settings) {
         if (settings.version() > settingsVersion) {
@@ -186,6 +193,7 @@ public final class PlacementAgent {
             reportRetainedLogs();
         }
         moves.advanceMoves(map, this::adoptMap);
+        recoveredMap.advanceCommit(this::adoptMap);
         rereplication.onTick(map);
         cleaner.onTick();
     }

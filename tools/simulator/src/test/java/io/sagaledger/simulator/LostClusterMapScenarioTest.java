@@ -2,9 +2,11 @@ package io.sagaledger.simulator;
 
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.ClusterMapBuilder;
@@ -14,10 +16,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A forced recovery from s2n1 loses versions of the cluster map that s1n1 has stored. Each change registers a new port of one node. */
 class LostClusterMapScenarioTest {
     private static final int CHANGED_NODE = NodeIds.parse("s2n1");
+    private static final int SURVIVING_PORT = 500;
     private static final int LOST_PORT = 1_000;
     private static final int NEW_PORT = 2_000;
     private static final int LOST_CHANGE_COUNT = 4;
@@ -62,26 +67,69 @@ class LostClusterMapScenarioTest {
     }
 
     @Test
-    void adoptsTheLostMapIfNoChangeFollowedTheRecovery() {
+    void rejectsTheLostMapIfNoChangeFollowedTheRecovery() {
+        commitPort("s1n1", SURVIVING_PORT);
         stopSurvivor();
         commitLostChanges();
         forceRecovery();
         scenario.runFor(10 * SECOND);
+        long settingsVersion = readSettingsVersion("s3n1");
 
-        assertPortAfterReturn(LOST_PORT);
+        assertPortAfterReturn(SURVIVING_PORT);
+        assertThat(readSettingsVersion("s3n1")).isEqualTo(settingsVersion);
     }
 
     @Test
-    void derivesALaterChangeFromTheLostMapOfANodeThatReturnedFirst() {
+    void keepsTheLostMapOfANodeThatTakesPartInTheRecovery() {
         stopSurvivor();
         commitLostChanges();
-        forceRecovery();
+        ClusterMap lostMap = scenario.getNode("s1n1").findProcess().getClusterMap();
+        Settings lostSettings = readSettings("s1n1");
+        blockRecovery();
+        scenario.getNode("s2n1").findProcess().changePlacement(agent -> {
+            agent.onSettings(lostSettings);
+            return CompletableFuture.completedFuture(agent.getMap());
+        });
+        scenario.runFor(2 * SECOND);
+        forceWipedNodes();
         scenario.runFor(10 * SECOND);
+
         assertPortAfterReturn(LOST_PORT);
+        assertThat(scenario.getNode("s1n1").findProcess().getClusterMap().version())
+                .isGreaterThan(lostMap.version());
+    }
 
-        commitChange("s3n1", _ -> {});
+    @Test
+    void keepsTheInitialMapAfterAnUnforcedRecovery() {
+        stopSurvivor();
+        rebootOtherSites();
 
-        assertPortOnAllNodes(LOST_PORT);
+        assertThat(readSettingsVersion("s3n1")).isGreaterThan(Settings.FIRST_RECOVERED_VERSION);
+        assertThat(scenario.getNode("s3n1").findProcess().getClusterMap().version())
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "F261", withExceptions = MultipleFailuresError.class)
+    void rejectsTheLostMapIfTheForcedNodesRestartBeforeTheirCommit() {
+        commitPort("s1n1", SURVIVING_PORT);
+        stopSurvivor();
+        commitLostChanges();
+        blockRecovery();
+        List<SimulatedNode> forced = scenario.getNodes("s3n1", "s4n1", "s5n1");
+        forced.forEach(node -> node.findProcess().getPlacementThread().suspendTasks());
+        forceWipedNodes();
+        scenario.runFor(10 * SECOND);
+        assertThat(readSettingsVersion("s2n1")).isGreaterThan(Settings.FIRST_RECOVERED_VERSION);
+        forced.forEach(SimulatedNode::crashProcess);
+        forced.forEach(SimulatedNode::startProcess);
+        scenario.runFor(10 * SECOND);
+
+        scenario.getNode("s1n1").startProcess();
+        scenario.runFor(10 * SECOND);
+
+        List<Integer> ports = listPorts();
+        assertAll(() -> assertThat(ports).containsOnly(SURVIVING_PORT));
     }
 
     private void stopSurvivor() {
@@ -105,6 +153,11 @@ class LostClusterMapScenarioTest {
     }
 
     private void forceRecovery() {
+        blockRecovery();
+        forceWipedNodes();
+    }
+
+    private void blockRecovery() {
         List<SimulatedNode> wiped = scenario.getNodes("s3n1", "s4n1", "s5n1");
         scenario.getNode("s1n1").crashProcess();
         wiped.forEach(SimulatedNode::wipeDisk);
@@ -113,13 +166,19 @@ class LostClusterMapScenarioTest {
         scenario.getNode("s2n1").startProcess();
         wiped.forEach(SimulatedNode::startProcess);
         scenario.runFor(6 * SECOND);
-        wiped.forEach(node -> node.findProcess().forceRecovery());
+    }
+
+    private void forceWipedNodes() {
+        scenario.getNodes("s3n1", "s4n1", "s5n1")
+                .forEach(node -> node.findProcess().forceRecovery());
     }
 
     private long readSettingsVersion(String node) {
-        return ((Response.CurrentSettings) scenario.executeRequest(node, new GetSettings(true)))
-                .settings()
-                .version();
+        return readSettings(node).version();
+    }
+
+    private Settings readSettings(String node) {
+        return ((Response.CurrentSettings) scenario.executeRequest(node, new GetSettings(true))).settings();
     }
 
     private void commitPort(String node, int port) {
@@ -144,13 +203,16 @@ class LostClusterMapScenarioTest {
 
     private void assertPortOnAllNodes(int expectedPort) {
         scenario.runFor(10 * SECOND);
-        List<Integer> ports = scenario.cluster.getNodes().stream()
+        assertThat(listPorts()).containsOnly(expectedPort);
+    }
+
+    private List<Integer> listPorts() {
+        return scenario.cluster.getNodes().stream()
                 .map(node -> node.findProcess()
                         .getClusterMap()
                         .addresses()
                         .get(CHANGED_NODE)
                         .peerPort())
                 .toList();
-        assertThat(ports).containsOnly(expectedPort);
     }
 }

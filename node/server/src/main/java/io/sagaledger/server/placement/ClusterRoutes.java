@@ -134,6 +134,7 @@ public final class ClusterRoutes {
             LOG.warn("The operator forces recovery; blocked shards={}", node.listBlockedRecoveries());
             node.forceRecovery();
         });
+        placement.postTask(PlacementAgent::onRecoveryForced);
         return queryLocalState();
     }
 

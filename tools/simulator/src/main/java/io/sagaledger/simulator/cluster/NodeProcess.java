@@ -168,6 +168,7 @@ public final class NodeProcess {
     /** Does what the operator's command does. */
     public void forceRecovery() {
         consensusLoop.execute(consensus::forceRecovery);
+        placementLoop.execute(placement::onRecoveryForced);
     }
 
     public List<String> listSetAsideDirectories() {
