@@ -22,7 +22,7 @@ These were compared by counterexample.
 | Transfer sequence, version of the refund totals, round of a quota recall | At least 512 times the generation |
 | Settings version, and so participant, token and quota ids | 16 for each second of log time, and never ahead of that |
 | Quota allowances | Discarded by the shard, and recalled by the control shard |
-| Cluster map version | Follows the settings version from the next change on. Its checksum was [not enough](bugs/F244-absent-node-reverts-cluster-map.md) |
+| Cluster map version | Follows the settings version from the next change on, which a forced recovery makes itself. Its checksum was [not enough](bugs/F244-absent-node-reverts-cluster-map.md) |
 | Epochs, channel sequences, cut numbers, event cursors | Already jump, are reconciled or carry a checksum |
 | Entry sequences and entry cursors | Unchanged, because an account's entries have no gaps |
 

@@ -18,7 +18,7 @@ The control shard answers reads before the jump and applies writes after it, so 
 
 No format or apply rule changes, so the fix needs no feature level, and a node of 0.3.0 accepts these maps. A change that such a node commits still adds one. Levels 1 and 2 have no jump.
 
-A change still starts from the newest map that its node has, so a survivor's copy of a lost map is kept as before. If no change follows the recovery, the returning node's map is adopted as before.
+A change still starts from the newest map that its node has, so a survivor's copy of a lost map is kept as before. If no change followed the recovery, the returning node's map was still adopted, which was [F260](F260-lost-map-removes-recovered-replicas.md).
 Committing the map after every recovery would prevent that, but would race with the survivors' gossip, discard the only record of an added node, and end version 0 in every cluster that reboots without a site.
 
 ## Twins
