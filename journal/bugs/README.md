@@ -173,6 +173,8 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F256: An event stream stayed open for over 5 s without a shard](F256-stream-outlasts-shard-timeout.md)
 - [F257: Reads got 424 just after a segment expired](F257-expired-object-deleted-under-readers.md)
 - [F258: `restore --time` failed on a log object that it did not need](F258-restore-by-time-needs-late-log-object.md)
+- [F260: A returning node's lost map removes the recovered replicas](F260-lost-map-removes-recovered-replicas.md)
+- [F261: A lost map is adopted if it arrives before the recovered map is committed](F261-lost-map-before-the-recovered-commit.md)
 - [F262: One bank's archived cursors delay the other banks' event streams](F262-archived-cursor-blocks-other-streams.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
