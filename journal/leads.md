@@ -38,6 +38,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## API and clients
 
+- A bank's reads of the archive queue without a timeout, and its own live event streams wait behind them. Its own flood may also get the opening of a stream refused.
+- In one of four floods of freezes, on cold and starved nodes, five freezes of others got 503. `-V=true` as a positional argument still prints the version.
 - After an endpoint answered 502 for 4 s, 16 of 748 payments with a timeout of 7 s expired, and none on 0.3.0 (one run each). `suspectCallLimit` starts at 1.
 - `participant token create` exits with 4 if it never connected to a silent address. The example endpoint has no option for a certificate authority.
 - The Java client checks `retryTimeout` only after a failure, so a retry that waits for the upload window can start after it.
@@ -55,6 +57,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
+- No test aims at `ControlClient.commitOrRepeatChange`, at the wiring of `SystemClock.getSlewNanos`, or at that of F116 in `NodeReplicas`.
 - The simulator forces its recovery last, and checks no group's reason after it.
 - CI does not run `ReleasedBinariesTest`.
 - [Six tests](bugs/T5-unstable-tests.md) have failed without a proven cause.

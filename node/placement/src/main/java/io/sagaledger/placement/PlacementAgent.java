@@ -169,7 +169,15 @@ public final class PlacementAgent {
                     sendGossip(sourceNode);
                 }
             }
-            case AgentMessage.NewerMap(ClusterMap newerMap) -> adoptMap(newerMap);
+            case AgentMessage.NewerMap(ClusterMap peerMap) -> {
+                adoptMap(peerMap);
+                if (!map.nodes().contains(sourceNode) && peerMap.addresses().containsKey(sourceNode)) {
+                    // A forced recovery can have lost its registration. Three such nodes would serve the abandoned
+                    // generation.
+                    environment.addNonMember(sourceNode, peerMap);
+                    sendMap(sourceNode);
+                }
+            }
             case AgentMessage.FootprintQuery(int shard) -> sendFootprint(sourceNode, shard);
             case AgentMessage.FootprintReply(int shard, Footprint footprint) ->
                 rereplication.onFootprint(map, shard, footprint, this::adoptMap);

@@ -17,6 +17,9 @@ public interface PlacementEnvironment {
     /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
     void sendFrame(int node, byte[] frame);
 
+    /** Makes {@link #sendFrame} reach {@code node}, which is not in the current map, at its address in {@code olderMap}. */
+    void addNonMember(int node, ClusterMap olderMap);
+
     /** Returns the heap that this node's tables may use, and the free space of its data volume. */
     Footprint measureCapacity();
 

@@ -45,7 +45,9 @@ class LostClusterMapScenarioTest {
     void keepsAChangeThatReadTheSettingsBeforeTheirVersionJumped() {
         stopSurvivor();
         commitLostChanges();
-        forceRecovery();
+        blockRecovery();
+        scenario.getNodes("s3n1", "s4n1", "s5n1")
+                .forEach(node -> node.findProcess().forceRecoveryWithoutMapCommit());
         long versionBeforeChange = readSettingsVersion("s3n1");
         commitPort("s3n1", NEW_PORT);
         assertThat(versionBeforeChange).isZero();

@@ -44,6 +44,11 @@ public final class Membership {
         map = changed;
     }
 
+    /** Makes the transport also dial {@code node}, at its address in {@code olderMap}, until this process ends. */
+    void addNonMember(int node, ClusterMap olderMap) {
+        transport.setPeerAddress(node, resolveAddress(olderMap, node).getPeerAddress());
+    }
+
     List<NodeAddress> listAddresses(ClusterMap source) {
         return source.nodes().stream()
                 .sorted(Comparator.comparingInt(NodeIds::getSite))

@@ -105,6 +105,11 @@ public final class NodePlacement implements PlacementEnvironment {
     }
 
     @Override
+    public void addNonMember(int node, ClusterMap olderMap) {
+        membership.addNonMember(node, olderMap);
+    }
+
+    @Override
     public void onMapChanged(ClusterMap map) {
         membership.applyMap(map);
     }

@@ -167,8 +167,13 @@ public final class NodeProcess {
 
     /** Does what the operator's command does. */
     public void forceRecovery() {
-        consensusLoop.execute(consensus::forceRecovery);
+        forceRecoveryWithoutMapCommit();
         placementLoop.execute(placement::onRecoveryForced);
+    }
+
+    /** Does what the operator's command does on a node of 0.3.0. */
+    public void forceRecoveryWithoutMapCommit() {
+        consensusLoop.execute(consensus::forceRecovery);
     }
 
     public List<String> listSetAsideDirectories() {
@@ -383,6 +388,11 @@ public final class NodeProcess {
     }
 
     private final class AgentEnvironment implements PlacementEnvironment {
+        @Override
+        public void addNonMember(int nonMember, ClusterMap olderMap) {
+            // The simulated network needs no addresses.
+        }
+
         private List<Integer> tracedShards = context.listShards(node);
 
         @Override
