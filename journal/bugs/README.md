@@ -177,6 +177,7 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F261: A lost map is adopted if it arrives before the recovered map is committed](F261-lost-map-before-the-recovered-commit.md)
 - [F262: One bank's archived cursors delay the other banks' event streams](F262-archived-cursor-blocks-other-streams.md)
 - [F263: Nodes whose registration a forced recovery lost serve a second ledger](F263-lost-nodes-serve-the-abandoned-generation.md)
+- [F264: A snapshot that is damaged after its verification stops the node](F264-damaged-snapshot-stops-node.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

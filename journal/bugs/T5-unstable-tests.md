@@ -20,3 +20,13 @@ No output of these failures was kept. The tests are unchanged, and each passed o
 | `JavaClientTest`'s pause case, `TutorialTest` | Inferred causes were fixed earlier: a request that preceded the SIGSTOP, and an endpoint that did not listen yet. |
 | `ClientCommandsTest.managesAccounts` | Nothing |
 | `DistributionIT.runsTheDemo` | The run was of `demo` itself, which passed four times beside 16 busy loops. Its check of the owners reads one status, so a change of owner at that moment would fail it. That was not observed. |
+
+## On two cores
+
+One run of the whole suite on two cores, beside other work on the host, took 2:09 h, and three cases failed.
+
+| Test | Cause | State |
+|---|---|---|
+| `ContinuousBackupTest.restoresToTimeWithinTheOutage` got unknown outcomes | Probably its second cluster, beside the first | It stops the first, and passed in one run on two cores. |
+| In that run, `namesDamagedOrMissingObject` saw a restore succeed, whose pins then failed another case | Shard 2 had two first bases, 0.8 s apart, and the restore used the intact one | It deletes the earlier bases in its copy. Not run again on two cores. |
+| `FloodProcessTest.quotasHoldUnderAFloodAndAReleaseEndsEveryHold` counted no created account, and its holds then failed the other case | Unknown | The class passed alone on two cores. |

@@ -292,6 +292,7 @@ class ContinuousBackupTest {
         Path keyFile = Files.writeString(directory.resolve("keys"), "none\n" + archive.readKeys());
         assertThat(Main.executeCommand("archive", "reencrypt", "--archive=file://" + copy, "--key-file=" + keyFile))
                 .isZero();
+        deleteEarlierBases(copy);
         List<Path> objects = FileTrees.listTree(copy.resolve(kind)).stream()
                 .filter(path -> path.toString().matches(".*/shard-2/(.*/)?[0-9]{13}-.*" + suffix))
                 .sorted()
@@ -480,6 +481,23 @@ class ContinuousBackupTest {
             }
         }
         return catchThrowable(() -> new ArchiveReencryption("file://" + copy, keyFile).reencryptObjects(_ -> {}));
+    }
+
+    /** If the uploader of shard 2 changes during the first upload, the shard has two bases, and a restore can use either. */
+    private static void deleteEarlierBases(Path objectDirectory) throws IOException {
+        List<Path> objects = FileTrees.listTree(objectDirectory).stream()
+                .filter(path -> path.toString().matches(".*/backup/(bases|parts)/[^/]*/shard-2/[0-9]{13}-.*"))
+                .toList();
+        String newestBase = objects.stream()
+                .filter(path -> path.toString().contains("/backup/bases/"))
+                .map(path -> path.getFileName().toString())
+                .max(String::compareTo)
+                .orElseThrow();
+        for (Path object : objects) {
+            if (!object.getFileName().toString().startsWith(newestBase)) {
+                Files.delete(object);
+            }
+        }
     }
 
     /** Retires the former archive, whose history {@code archive reencrypt} would otherwise report. */
