@@ -17,6 +17,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 - An ordinary power loss during a move can leave a `set-aside-` directory although nothing was lost (six times in ten episodes). The cancellation of a move once got 504 without a fault.
 - After forced recoveries under load, three groups with `payee_closed` had no leg with that reason, probably because that leg was lost, and two named a `failed_leg` without the reason.
 - `force-recovery` may print "Forced" when it times out while a shard waits for the clock. After lost re-replications in three sites, a returning node's map could switch three replicas to empty nodes.
+- After `remove-node` of a dead node, one member's `peer_dropped_frames_total` kept rising by 30 to 50 per second. A removed node fails `/readyz`, but reports `healthy`.
 
 ## Memory and disks
 

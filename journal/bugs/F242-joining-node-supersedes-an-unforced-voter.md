@@ -16,6 +16,9 @@ The site's incarnation counts from the survivor's, and the returning replica kee
 
 F241's file lists two fixes. One weakens the recovery quorum, and the other takes the voiding of an incarnation from ordinary moves. Tagging each incarnation with its generation changes a format that 0.3.0 reads.
 
+A model acting as an independent tester got a block on real processes, in 4 of 10 runs. The recovery had lost a move off the survivor. Two absent members returned together and were fenced, the healthy survivor began to recover too,
+and every shard stayed blocked for the 40 s observed. The likely cause is the one above; it was not traced, and no fix was tried.
+
 ## Test
 
 `AbandonedIncarnationTest.keepsAVoterThatRecoveredAfterTheCommandWhenAReturningSiteJoins`, which is expected to fail.

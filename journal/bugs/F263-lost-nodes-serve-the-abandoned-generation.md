@@ -14,12 +14,13 @@ The transport drops frames to a node that is not in the map, so no reply with th
 ## Fix
 
 A node sends its map to each peer that it does not hear. If the sender is no member, the receiver now dials it at its address in that map, and replies with its own. The sender sets its replicas aside.
-The receiver keeps dialing that address until it restarts. The tester's script passes; no independent tester has tried the change.
+The receiver keeps dialing that address until it restarts. The tester's script passes.
+Another model acting as an independent tester showed the same for removed nodes of `init`, which have no address in the map. The receiver now also uses the address in its configuration; no tester has tried that change.
 
 ## What remains
 
 Three such nodes are a majority of the abandoned generation, so they can serve until the map reaches them, and for as long as they are cut off. Three members whose new addresses were lost may do the same, which was not run.
-Neither has a test. The runbook says to start such nodes with empty disks, which `add-node` and `replace-node` require anyway.
+A removed node of `init` is not reached by peers that have restarted with a configuration without it. None of these has a test. The runbook says to start such nodes with empty disks, which `add-node` and `replace-node` require anyway.
 
 ## Test
 

@@ -171,7 +171,7 @@ public final class PlacementAgent {
             }
             case AgentMessage.NewerMap(ClusterMap peerMap) -> {
                 adoptMap(peerMap);
-                if (!map.nodes().contains(sourceNode) && peerMap.addresses().containsKey(sourceNode)) {
+                if (!map.nodes().contains(sourceNode)) {
                     // A forced recovery can have lost its registration. Three such nodes would serve the abandoned
                     // generation.
                     environment.addNonMember(sourceNode, peerMap);

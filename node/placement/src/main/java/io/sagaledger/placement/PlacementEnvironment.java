@@ -17,7 +17,7 @@ public interface PlacementEnvironment {
     /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
     void sendFrame(int node, byte[] frame);
 
-    /** Makes {@link #sendFrame} reach {@code node}, which is not in the current map, at its address in {@code olderMap}. */
+    /** Makes {@link #sendFrame} reach {@code node}, which is not in the current map, if {@code olderMap} or the configuration has its address. */
     void addNonMember(int node, ClusterMap olderMap);
 
     /** Returns the heap that this node's tables may use, and the free space of its data volume. */

@@ -7,9 +7,10 @@ import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.server.config.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class NonMemberMapTest {
@@ -17,17 +18,20 @@ class NonMemberMapTest {
     private static final String NODE_PATH = "/v1/cluster/nodes/s1n2";
 
     /** A forced recovery that loses an {@code add-node} leaves that node in the same state. */
-    @Test
-    void sendsTheMapToAReturningNodeThatIsNoMember(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsTheMapToAReturningNodeThatIsNoMember(boolean hasAddressInMap, @TempDir Path directory) throws Exception {
         try (var cluster = new InProcessCluster(directory, 2)) {
             cluster.startAllNodes();
             NodeAddress address = cluster.getConfig(ADDED_NODE).self();
-            cluster.callApi(
-                    0,
-                    "PUT",
-                    NODE_PATH,
-                    "{'host':'localhost','api_port':%d,'peer_port':%d}"
-                            .formatted(address.apiPort(), address.peerPort()));
+            if (hasAddressInMap) {
+                cluster.callApi(
+                        0,
+                        "PUT",
+                        NODE_PATH,
+                        "{'host':'localhost','api_port':%d,'peer_port':%d}"
+                                .formatted(address.apiPort(), address.peerPort()));
+            }
             for (int shard : getMap(cluster, 0).listShards(ADDED_NODE)) {
                 String move = "{'shard':%d,'destination':'s1n1'}".formatted(shard);
                 cluster.waitUntil(() -> cluster.sendRequest(0, "POST", "/v1/cluster/moves", move)
@@ -36,7 +40,8 @@ class NonMemberMapTest {
             }
             cluster.waitUntil(() -> getMap(cluster, ADDED_NODE).moves().isEmpty()
                     && getMap(cluster, ADDED_NODE).listShards(ADDED_NODE).isEmpty());
-            assertThat(getMap(cluster, ADDED_NODE).addresses()).containsKey(ADDED_NODE);
+            assertThat(getMap(cluster, ADDED_NODE).addresses().containsKey(ADDED_NODE))
+                    .isEqualTo(hasAddressInMap);
             cluster.crashNode(ADDED_NODE);
             cluster.callApi(0, "DELETE", NODE_PATH, "");
             for (int node : getMap(cluster, 0).nodes()) {

@@ -44,9 +44,11 @@ public final class Membership {
         map = changed;
     }
 
-    /** Makes the transport also dial {@code node}, at its address in {@code olderMap}, until this process ends. */
+    /** Makes the transport also dial {@code node}, at its address in {@code olderMap} or the configuration, until this process ends. */
     void addNonMember(int node, ClusterMap olderMap) {
-        transport.setPeerAddress(node, resolveAddress(olderMap, node).getPeerAddress());
+        if (olderMap.addresses().containsKey(node) || configuredAddresses.containsKey(node)) {
+            transport.setPeerAddress(node, resolveAddress(olderMap, node).getPeerAddress());
+        }
     }
 
     List<NodeAddress> listAddresses(ClusterMap source) {
