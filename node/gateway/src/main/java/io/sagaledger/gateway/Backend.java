@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The node behind a gateway. Every method is called from any event loop and must not block. */
 public interface Backend {
@@ -58,6 +59,11 @@ public interface Backend {
     /** Returns the recent requests in the cluster by participant id. */
     default Map<Integer, RequestUsage> getRequestUsages() {
         return Map.of();
+    }
+
+    /** Returns null if this node relays no messages. Called once per stream or acknowledgement. */
+    default @Nullable MessageStreams getMessageStreams() {
+        return null;
     }
 
     /** Returns the routes to serve besides the ledger API. Called once, at the start. */
