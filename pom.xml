@@ -35,7 +35,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+    <protobuf.version>4.36.2</protobuf.version>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -209,6 +210,45 @@
   </build>
 
   <profiles>
+    <!-- Compiles the Protocol Buffers schemas of each module that has any. Generated code stays in target/ and is not linted. -->
+    <profile>
+      <id>protobuf</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/main/protobuf</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.google.protobuf</groupId>
+          <artifactId>protobuf-java</artifactId>
+          <version>${protobuf.version}</version>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>io.github.ascopes</groupId>
+            <artifactId>protobuf-maven-plugin</artifactId>
+            <version>3.10.3</version>
+            <configuration>
+              <protocVersion>${protobuf.version}</protocVersion>
+              <ignoreProjectDependencies>true</ignoreProjectDependencies>
+              <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
+              <!-- Otherwise the class of a deleted message would remain. -->
+              <cleanOutputDirectories>true</cleanOutputDirectories>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>generate</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Only bin/test needs the generator, which is a large download. -->
     <profile>
       <id>generated-clients</id>

@@ -40,46 +40,46 @@ class FeatureLevelTest {
     private int finalizedLevel;
 
     @Test
-    void activatesLevel3OnceOnIdleShard() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
+    void activatesOldestWrittenLevelOnceOnIdleShard() {
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 5, 4));
         applyEntry(host, "");
-        applyEntry(host, "100103");
+        applyEntry(host, "100105");
 
-        assertThat(proposals).containsExactly("100103");
-        assertThat(host.getReplicaStatuses().getFirst().featureLevel()).isEqualTo(3);
+        assertThat(proposals).containsExactly("100105");
+        assertThat(host.getReplicaStatuses().getFirst().featureLevel()).isEqualTo(5);
     }
 
     @Test
     void activatesInitialLevelOfNewCluster() {
-        startOwner(new FeatureLevelConfig(1, 4, 4));
+        startOwner(new FeatureLevelConfig(1, 6, 6));
 
-        assertThat(proposals).containsExactly("100104");
+        assertThat(proposals).containsExactly("100106");
     }
 
     @Test
     void activatesSupportedLevelOnlyOnceItIsFinalized() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 4, 3));
-        applyEntry(host, "100103");
-        assertThat(proposals).containsExactly("100103");
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 6, 5));
+        applyEntry(host, "100105");
+        assertThat(proposals).containsExactly("100105");
 
-        finalizedLevel = 4;
+        finalizedLevel = 6;
         applyEntry(host, "");
 
-        assertThat(proposals).containsExactly("100103", "100104");
+        assertThat(proposals).containsExactly("100105", "100106");
     }
 
     @Test
     void stopsAtUnsupportedLevelInLogBeforeDecodingItsCommands() {
-        ShardHost host = startReplica(new FeatureLevelConfig(1, 3, 3));
+        ShardHost host = startReplica(new FeatureLevelConfig(1, 5, 5));
 
-        assertThatThrownBy(() -> applyEntry(host, "100104" + "7f00"))
+        assertThatThrownBy(() -> applyEntry(host, "100106" + "7f00"))
                 .isInstanceOf(UnsupportedFeatureLevelException.class)
-                .hasMessageContaining("log of shard=0 has featureLevel=4, but this node supports levels 1 to 3");
+                .hasMessageContaining("log of shard=0 has featureLevel=6, but this node supports levels 1 to 5");
     }
 
     @Test
     void stopsAtLevel1EntryIfItNoLongerSupportsThatLevel() {
-        ShardHost host = startReplica(new FeatureLevelConfig(2, 3, 2));
+        ShardHost host = startReplica(new FeatureLevelConfig(2, 5, 4));
 
         assertThatThrownBy(() -> applyEntry(host, "0501")).hasMessageContaining("has featureLevel=1");
     }
@@ -109,35 +109,35 @@ class FeatureLevelTest {
     }
 
     @Test
-    void sendsStateHashesOnlyFromLevel3() {
+    void sendsStateHashesOnlyFromOldestWrittenLevel() {
         ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
-        applyEntry(host, "100102");
+        applyEntry(host, "100104");
         assertThat(frames).isEmpty();
 
-        applyEntry(host, "100103");
+        applyEntry(host, "100105");
 
         assertThat(frames).hasSize(NodeIds.SITE_COUNT - 1);
     }
 
     @Test
     void refusesRequestUntilItsLevelIsFinalized() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 4, 3));
-        applyEntry(host, "100103");
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 6, 5));
+        applyEntry(host, "100105");
         List<MachineResponse> responses = new ArrayList<>();
 
-        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(4), responses::add);
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(6), responses::add);
         applyEntry(host, "");
 
         assertThat(responses)
                 .singleElement()
                 .asString()
-                .contains("needs feature_level=4, but shard=0 has feature_level=3");
-        assertThat(proposals).containsExactly("100103");
+                .contains("needs feature_level=6, but shard=0 has feature_level=5");
+        assertThat(proposals).containsExactly("100105");
 
-        finalizedLevel = 4;
+        finalizedLevel = 6;
         applyEntry(host, "");
-        applyEntry(host, "100104");
-        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(4), responses::add);
+        applyEntry(host, "100106");
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(6), responses::add);
         nowNanos += Duration.ofMillis(10).toNanos();
         host.flushOutput();
 
@@ -147,12 +147,12 @@ class FeatureLevelTest {
 
     @Test
     void logsRequestOfOldestWrittenLevelAfterItsPendingActivation() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 5, 4));
 
-        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(3), _ -> {});
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(5), _ -> {});
         applyEntry(host, "");
 
-        assertThat(String.join("", proposals)).matches("100103" + BLOCK_OF_ONE_WRITE);
+        assertThat(String.join("", proposals)).matches("100105" + BLOCK_OF_ONE_WRITE);
     }
 
     @Test
@@ -161,7 +161,7 @@ class FeatureLevelTest {
 
         receiveMessage(host, MessageType.CALL, message -> {
             message.writeLong(9);
-            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(4)).writeTo(message);
+            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(6)).writeTo(message);
         });
 
         assertThat(frames)
@@ -171,15 +171,15 @@ class FeatureLevelTest {
 
     @Test
     void refusesForwardedWriteWithUnknownOperationCodeWithoutLoggingIt() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 3));
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 5, 5));
 
         receiveMessage(
                 host,
                 MessageType.FORWARD,
-                new ForwardedWrite(1, 9, 1, Principal.OPERATOR, new WriteOfLevel(4))::writeTo);
+                new ForwardedWrite(1, 9, 1, Principal.OPERATOR, new WriteOfLevel(6))::writeTo);
         applyEntry(host, "");
 
-        assertThat(proposals).containsExactly("100103");
+        assertThat(proposals).containsExactly("100105");
         assertThat(frames).map(HexFormat.of()::formatHex).anyMatch(frame -> frame.endsWith(REFUSAL_AS_UNDECODABLE));
     }
 

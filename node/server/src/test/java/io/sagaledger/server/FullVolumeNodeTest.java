@@ -2,6 +2,7 @@ package io.sagaledger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.server.health.DiskSpace;
 import java.nio.file.Files;
@@ -18,11 +19,17 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class FullVolumeNodeTest {
     private static final int FULL_NODE = 4;
+    private static final Release NEXT_RELEASE = new Release("9.9.9", FeatureLevel.LEVEL_1, FeatureLevel.LATEST + 1);
 
     @Test
     void waitsForSpaceAndStopsWithoutAFatalError(@TempDir Path directory) throws Exception {
-        try (var cluster = new InProcessCluster(directory, 1, FeatureLevel.LATEST - 1)) {
-            cluster.startAllNodes();
+        try (var cluster = new InProcessCluster(directory)) {
+            for (int node = 0; node <= FULL_NODE; node++) {
+                cluster.startNode(node, NEXT_RELEASE);
+            }
+            for (int node = 0; node <= FULL_NODE; node++) {
+                cluster.waitUntilReady(node);
+            }
             Path dataDirectory = cluster.getConfig(FULL_NODE).dataDirectory();
             Path levelLink = Files.createSymbolicLink(dataDirectory.resolve("feature-level.tmp"), Path.of("/dev/full"));
 
@@ -38,12 +45,12 @@ class FullVolumeNodeTest {
 
             Files.delete(levelLink);
             Files.delete(mapLink);
-            cluster.startNode(FULL_NODE);
+            cluster.startNode(FULL_NODE, NEXT_RELEASE);
             cluster.waitUntilReady(FULL_NODE);
             assertThat(cluster.callApi(FULL_NODE, "GET", "/v1/status", "")
                             .get("feature_level")
                             .asInt())
-                    .isEqualTo(FeatureLevel.LATEST);
+                    .isEqualTo(NEXT_RELEASE.maxFeatureLevel());
         }
     }
 

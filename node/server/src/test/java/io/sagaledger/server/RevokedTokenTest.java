@@ -60,7 +60,7 @@ class RevokedTokenTest {
     }
 
     @Test
-    void refusesTheTokenAtAnEmptyNodeBeforeTheUpgradeIsFinalized(@TempDir Path directory) throws Exception {
+    void refusesTheTokenAtAnEmptyNodeOfAClusterCreatedAtLevel3(@TempDir Path directory) throws Exception {
         try (var cluster = new InProcessCluster(directory, 1, FeatureLevel.LEVEL_3)) {
             cluster.startAllNodes();
             String validToken = revokeInitialToken(cluster);

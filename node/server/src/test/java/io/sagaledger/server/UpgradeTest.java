@@ -25,8 +25,6 @@ class UpgradeTest {
     private static final int OLD_LEVEL = FeatureLevel.LATEST;
     private static final int NEW_LEVEL = OLD_LEVEL + 1;
     private static final Release NEXT_RELEASE = new Release("9.9.9", FeatureLevel.LEVEL_1, NEW_LEVEL);
-    private static final int PREVIOUS_LEVEL = FeatureLevel.LATEST - 1;
-    private static final Release PREVIOUS_RELEASE = new Release("0.0.1", FeatureLevel.LEVEL_1, PREVIOUS_LEVEL);
     private static final String FINALIZE_PATH = "/v1/cluster/finalize-upgrade";
     private static final int LAST_NODE = 4;
 
@@ -42,38 +40,50 @@ class UpgradeTest {
 
     @Test
     void raisesLevelOnlyByFinalizationWithEveryNodeUpgraded() throws Exception {
-        cluster = new InProcessCluster(directory, 1, PREVIOUS_LEVEL);
+        cluster = new InProcessCluster(directory);
         for (int node = 0; node <= LAST_NODE; node++) {
-            cluster.startNode(node, PREVIOUS_RELEASE);
+            cluster.startNode(node, Release.CURRENT);
         }
         for (int node = 0; node <= LAST_NODE; node++) {
             cluster.waitUntilReady(node);
         }
         for (int node = 0; node < LAST_NODE; node++) {
-            restartNode(node, Release.CURRENT);
+            restartNode(node, NEXT_RELEASE);
         }
-        String version = Release.CURRENT.version();
-        waitForVersions(version, version, version, version, "0.0.1");
-        assertRefusal("s5n1 runs version=0.0.1, whose highest level is " + PREVIOUS_LEVEL);
+        String version = NEXT_RELEASE.version();
+        waitForVersions(version, version, version, version, Release.CURRENT.version());
+        assertRefusal(
+                "s5n1 runs version=%s, whose highest level is %d".formatted(Release.CURRENT.version(), OLD_LEVEL));
 
         cluster.crashNode(LAST_NODE);
         waitForVersions(version, version, version, version, "null");
         assertRefusal("s5n1 is unreachable");
 
-        cluster.startNode(LAST_NODE);
+        cluster.startNode(LAST_NODE, NEXT_RELEASE);
         cluster.waitUntilReady(LAST_NODE);
-        restartNode(1, PREVIOUS_RELEASE);
         restartNode(1, Release.CURRENT);
+        restartNode(1, NEXT_RELEASE);
         waitForVersions(version, version, version, version, version);
-        assertThat(getStatus(0).get("feature_level").asInt()).isEqualTo(PREVIOUS_LEVEL);
+        assertThat(getStatus(0).get("feature_level").asInt()).isEqualTo(OLD_LEVEL);
 
-        finalizeUpgrade(FeatureLevel.LATEST);
+        finalizeUpgrade(NEW_LEVEL);
         cluster.crashNode(LAST_NODE);
         waitForVersions(version, version, version, version, "null");
         assertThat(cluster.callApi(0, "POST", FINALIZE_PATH, "")
                         .get("feature_level")
                         .asInt())
-                .isEqualTo(FeatureLevel.LATEST);
+                .isEqualTo(NEW_LEVEL);
+    }
+
+    /** The stored level makes an earlier release refuse the data directory. */
+    @Test
+    void activatesAndStoresTheOldestWrittenLevelWithoutAFinalization() throws Exception {
+        cluster = new InProcessCluster(directory, 1, FeatureLevel.OLDEST_WRITTEN - 1);
+        cluster.startAllNodes();
+
+        assertThat(cluster.getConfig(0).dataDirectory().resolve("feature-level"))
+                .exists();
+        cluster.waitUntil(() -> getStatus(0).get("feature_level").asInt() == FeatureLevel.OLDEST_WRITTEN);
     }
 
     @Test
@@ -156,7 +166,7 @@ class UpgradeTest {
         HttpResponse<String> response = cluster.sendRequest(0, "POST", FINALIZE_PATH, "");
 
         assertThat(response.statusCode()).isEqualTo(409);
-        assertThat(response.body()).contains("the level stays %d: %s\"".formatted(PREVIOUS_LEVEL, expectedObstacle));
+        assertThat(response.body()).contains("the level stays %d: %s\"".formatted(OLD_LEVEL, expectedObstacle));
     }
 
     private void restartNode(int node, Release release) throws Exception {

@@ -20,7 +20,6 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
-import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
@@ -29,8 +28,6 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
-import io.sagaledger.replica.FeatureLevelConfig;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -70,7 +67,7 @@ class DeferredAbortScenarioTest {
     @ParameterizedTest
     @EnumSource
     void completesGroupWhoseCommitOnlyAnUnreachableShardKnows(Trigger trigger) {
-        startCluster(FeatureLevel.LATEST);
+        startCluster();
         CreateTransferGroup request = createGroup(5);
         TransferId groupId = startGroup(request);
         Runnable reconnectSurvivors = isolateSurvivors();
@@ -97,7 +94,7 @@ class DeferredAbortScenarioTest {
         "FREEZE_OF_ANOTHER_PAYER,PAYER_FROZEN"
     })
     void abortsUncommittedGroupOnceItsShardsHaveReported(Trigger trigger, Reason expected) {
-        startCluster(FeatureLevel.LATEST);
+        startCluster();
         CreateTransferGroup request = createGroup(5);
         TransferId groupId = startGroup(request);
         Runnable reconnect = forceRecovery(isolateSurvivors());
@@ -118,7 +115,7 @@ class DeferredAbortScenarioTest {
 
     @Test
     void expiresGroupWithoutAnAccountOnAnUnreachableShard() {
-        startCluster(FeatureLevel.LATEST);
+        startCluster();
         TransferId groupId = startGroup(createGroup(3));
         forceRecovery(isolateSurvivors());
 
@@ -128,7 +125,7 @@ class DeferredAbortScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void freezesAccountWhoseTransferAwaitsAnUnreachableShard(boolean isCredited) {
-        startCluster(FeatureLevel.LATEST);
+        startCluster();
         long payer = scenario.createAccount(0, "approver");
         long localPayee = scenario.createAccount(0);
         CreateTransfer request = scenario.createTransfer(payer, scenario.createAccount(5), 30);
@@ -154,10 +151,9 @@ class DeferredAbortScenarioTest {
         assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - (isCredited ? 30 : 0));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void completesHoldWhoseAcceptanceWasLostAtLevel3(boolean finalizesUpgrade) {
-        startCluster(FeatureLevel.LEVEL_3);
+    @Test
+    void completesHoldWhoseAcceptanceWasLostAndReleasesAnUnrelatedHold() {
+        startCluster();
         CreateTransfer request = scenario.createHold(scenario.createAccount(0), scenario.createAccount(5), 400, 5_000);
         Response.Transfer hold = scenario.executeTransfer("s1n1", request);
         long otherPayer = scenario.createAccount(0);
@@ -166,13 +162,8 @@ class DeferredAbortScenarioTest {
         scenario.executeTransfer("s1n2", new AcceptHold(hold.id(), 300));
         Runnable reconnect = forceRecovery(reconnectSurvivors);
 
-        if (finalizesUpgrade) {
-            scenario.submitRequest("s3n3", new FinalizeFeatureLevel(FeatureLevel.LEVEL_4));
-        }
         scenario.runFor(10 * SECOND);
-        if (finalizesUpgrade) {
-            assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
-        }
+        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
         reconnect.run();
 
         scenario.executeRequest("s3n1", new GetAudit(true));
@@ -181,8 +172,8 @@ class DeferredAbortScenarioTest {
 
     /** One site stays away, so the rebooted nodes start an unforced generation. */
     @Test
-    void releasesHoldsAfterARebootAtLevel3WhileThePayeesShardIsUnreachable() {
-        startCluster(FeatureLevel.LEVEL_3);
+    void releasesHoldsAfterARebootWhileThePayeesShardIsUnreachable() {
+        startCluster();
         long payer = scenario.createAccount(0);
         scenario.executeTransfer("s1n1", scenario.createHold(payer, scenario.createAccount(5), 400, 5_000));
         scenario.runFor(SECOND);
@@ -199,9 +190,8 @@ class DeferredAbortScenarioTest {
         assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
     }
 
-    private void startCluster(int featureLevel) {
-        scenario = new Scenario(
-                3, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, featureLevel));
+    private void startCluster() {
+        scenario = new Scenario(3, CONFIG);
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
         scenario.executeRequest("s1n1", new PutParticipant("approver", Patch.of(ApprovalEndpoint.URL), "secret"));
         scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.ofAbsent(), "secret"));

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelScenarioTest {
-    private static final int NEXT_LEVEL = FeatureLevel.LATEST;
+    private static final int NEXT_LEVEL = FeatureLevel.LATEST + 1;
     private static final FeatureLevelConfig NEXT_LEVEL_CLUSTER = new FeatureLevelConfig(1, NEXT_LEVEL, NEXT_LEVEL);
 
     @Test

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
-import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.simulator.fault.RollingUpgrade;
 import io.sagaledger.simulator.runtime.Nanos;
 import org.junit.jupiter.api.Test;
 
@@ -13,15 +13,12 @@ import org.junit.jupiter.api.Test;
 class LostFinalizationScenarioTest {
     @Test
     void activatesTheLevelOnEveryShardAgain() {
-        var scenario = new Scenario(
-                3,
-                Scenario.TWO_NODES_PER_SITE,
-                new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
+        var scenario = new Scenario(3, Scenario.TWO_NODES_PER_SITE, RollingUpgrade.NEW_RELEASE);
         scenario.runFor(Nanos.SECOND);
         Runnable reconnect = scenario.isolateNodes("s3n1", "s4n1");
-        scenario.executeRequest("s1n2", new FinalizeFeatureLevel(FeatureLevel.LEVEL_4));
+        scenario.executeRequest("s1n2", new FinalizeFeatureLevel(FeatureLevel.LATEST + 1));
         scenario.runFor(Nanos.SECOND);
-        assertThat(scenario.getStatus("s3n1", 0).featureLevel()).isEqualTo(FeatureLevel.LEVEL_3);
+        assertThat(scenario.getStatus("s3n1", 0).featureLevel()).isEqualTo(FeatureLevel.LATEST);
 
         scenario.forceRecoveryWithout(reconnect, "s1n1", "s2n1");
         scenario.executeRequest("s3n2", new GetAudit(true));
@@ -30,6 +27,6 @@ class LostFinalizationScenarioTest {
         assertThat(scenario.getNodes("s3n1", "s3n2"))
                 .flatMap(node -> node.findProcess().getReplicaStatuses())
                 .hasSize(11)
-                .allMatch(status -> status.featureLevel() == FeatureLevel.LEVEL_4);
+                .allMatch(status -> status.featureLevel() == FeatureLevel.LATEST + 1);
     }
 }

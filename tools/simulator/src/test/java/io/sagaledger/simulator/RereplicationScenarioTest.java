@@ -8,8 +8,6 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.Footprint;
-import io.sagaledger.replica.FeatureLevelConfig;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -144,7 +142,7 @@ class RereplicationScenarioTest {
     @Test
     @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
     void resumesAfterRebootDuringRereplicationWhileTheSourceStaysDown() {
-        Scenario scenario = rebootPeerAfterAnnouncement(FeatureLevelConfig.DEFAULT);
+        Scenario scenario = rebootPeerAfterAnnouncement();
         scenario.runFor(30 * Nanos.SECOND);
         List<Integer> blockedShards = scenario.getNode("s2n2").findProcess().listBlockedRecoveries();
         scenario.close();
@@ -155,7 +153,7 @@ class RereplicationScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAfterRebootDuringRereplicationAndARestartOfTheDestination(boolean losesPower) {
-        try (Scenario scenario = rebootPeerAfterAnnouncement(FeatureLevelConfig.DEFAULT)) {
+        try (Scenario scenario = rebootPeerAfterAnnouncement()) {
             if (losesPower) {
                 scenario.getNode("s1n1").losePower();
             } else {
@@ -169,22 +167,8 @@ class RereplicationScenarioTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "K16", withExceptions = MultipleFailuresError.class)
-    void resumesAfterARestartOfTheDestinationBelowLevel4() {
-        Scenario scenario = rebootPeerAfterAnnouncement(
-                new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
-        scenario.getNode("s1n1").crashProcess();
-        scenario.getNodes("s1n1", "s1n2").forEach(SimulatedNode::startProcess);
-        scenario.runFor(30 * Nanos.SECOND);
-        List<Integer> blockedShards = scenario.getNode("s2n2").findProcess().listBlockedRecoveries();
-        scenario.close();
-
-        assertAll(() -> assertThat(blockedShards).isEmpty());
-    }
-
-    private static Scenario rebootPeerAfterAnnouncement(FeatureLevelConfig levels) {
-        var scenario = new Scenario(1, Scenario.TWO_NODES_PER_SITE, levels);
+    private static Scenario rebootPeerAfterAnnouncement() {
+        var scenario = new Scenario(1, Scenario.TWO_NODES_PER_SITE);
         scenario.cluster.getNodes().forEach(node -> node.setCapacity(SimulatedNode.AMPLE_CAPACITY));
         scenario.getNodes("s1n2", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
         runUntilMap(scenario, "s1n1", map -> !map.moves().isEmpty());

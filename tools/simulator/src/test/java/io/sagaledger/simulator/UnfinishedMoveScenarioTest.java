@@ -3,14 +3,9 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.placement.ClusterMap;
-import io.sagaledger.replica.FeatureLevelConfig;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -18,8 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Lost disks while shard 1 moves from s1n1 to s1n2, which has replaced the voter and has no copy yet. */
 class UnfinishedMoveScenarioTest {
@@ -29,17 +22,8 @@ class UnfinishedMoveScenarioTest {
     private static final ClusterConfig CONFIG =
             new ClusterConfig(3, 5, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
 
-    private Scenario scenario = new Scenario(1, CONFIG);
+    private final Scenario scenario = new Scenario(1, CONFIG);
     private long account = scenario.createAccount(SHARD);
-
-    @Test
-    void forcedRecoveryPrefersTheSourceToAnEmptyDestinationBelowLevel4() {
-        scenario = new Scenario(
-                1, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
-        account = scenario.createAccount(SHARD);
-
-        forcedRecoveryKeepsWhatOnlyTheSourceHolds(0);
-    }
 
     /** The destination has installed a checkpoint, which lacks the newest account. */
     @Test
@@ -61,19 +45,6 @@ class UnfinishedMoveScenarioTest {
         loseOtherSitesAndForceRecovery();
 
         assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
-    }
-
-    @Test
-    @ExpectedToFail(value = "F151", withExceptions = MultipleFailuresError.class)
-    void forcedRecoveryPrefersTheSourceToAPartialCopyBelowLevel4() {
-        scenario = new Scenario(
-                1, CONFIG, new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_3));
-        installOutdatedCheckpoint();
-
-        loseOtherSitesAndForceRecovery();
-
-        Response response = scenario.executeRequest("s3n1", new GetAccount(account, true));
-        assertAll(() -> assertThat(response).isInstanceOf(Response.Account.class));
     }
 
     private void installOutdatedCheckpoint() {

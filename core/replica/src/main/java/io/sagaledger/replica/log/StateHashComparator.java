@@ -34,7 +34,7 @@ public final class StateHashComparator {
 
     public void onEntryApplied(LogPosition previous, ShardState state) {
         LogPosition position = state.getPosition();
-        // At level 1 a hash depends on whether the first release or this one applied each entry.
+        // At a replayed level a hash can depend on which release applied each entry.
         if (position.timeMillis() / INTERVAL_MILLIS == previous.timeMillis() / INTERVAL_MILLIS
                 || state.getMachine().getFeatureLevel() < FeatureLevel.OLDEST_WRITTEN) {
             return;

@@ -11,12 +11,15 @@ public final class FeatureLevel {
     /** The level of release 0.3.0. */
     public static final int LEVEL_3 = 3;
 
+    /** The level of release 0.4.0. */
     public static final int LEVEL_4 = 4;
 
-    /** Earlier levels are only replayed: an owner activates at least this one before it logs any other command. */
-    public static final int OLDEST_WRITTEN = LEVEL_3;
+    public static final int LEVEL_5 = 5;
 
-    public static final int LATEST = LEVEL_4;
+    /** Earlier levels are only replayed: an owner activates at least this one before it logs any other command. */
+    public static final int OLDEST_WRITTEN = LEVEL_5;
+
+    public static final int LATEST = LEVEL_5;
 
     private FeatureLevel() {}
 }

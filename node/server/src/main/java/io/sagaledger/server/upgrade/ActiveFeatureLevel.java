@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.UnsupportedFeatureLevelException;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
@@ -36,7 +37,10 @@ public final class ActiveFeatureLevel {
         checkSupported("initial_feature_level");
     }
 
-    /** Reads the level of a locked data directory, and throws {@link UnsupportedFeatureLevelException} if the release lacks it. */
+    /**
+     * Reads the level of a locked data directory, and throws {@link UnsupportedFeatureLevelException} if the release lacks it. Raises it to
+     * {@link FeatureLevel#OLDEST_WRITTEN}, so that no earlier release opens what this one writes from now on.
+     */
     public synchronized void loadLevel(StorageFileSystem fileSystem) throws IOException {
         file = new ChecksummedFile(fileSystem, FILE_NAME);
         ByteReader stored = file.readContent(MAX_FILE_BYTES);
@@ -44,6 +48,7 @@ public final class ActiveFeatureLevel {
             level = Math.max(level, stored.readInt());
             checkSupported("data directory " + fileSystem);
         }
+        storeLevel(FeatureLevel.OLDEST_WRITTEN);
     }
 
     public int getLevel() {

@@ -1,27 +1,34 @@
 package io.sagaledger.server.upgrade;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.server.wire.NodeDescriptionMessage;
+import java.io.UncheckedIOException;
 
 /**
- * What a node tells a peer that connects to it. Every release must read it, so a later one may only append fields.
+ * What a node tells a peer that connects to it.
  *
  * @param activeLevel the highest feature level that the node knows its cluster to use
  */
 record NodeDescription(Release release, int activeLevel) {
     static NodeDescription decode(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        return new NodeDescription(
-                new Release(reader.readString(), reader.readVarInt(), reader.readVarInt()), reader.readVarInt());
+        try {
+            var message = NodeDescriptionMessage.parseFrom(bytes);
+            return new NodeDescription(
+                    new Release(message.getVersion(), message.getMinFeatureLevel(), message.getMaxFeatureLevel()),
+                    message.getActiveFeatureLevel());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter();
-        writer.writeString(release.version());
-        writer.writeVarLong(release.minFeatureLevel());
-        writer.writeVarLong(release.maxFeatureLevel());
-        writer.writeVarLong(activeLevel);
-        return writer.toByteArray();
+        return NodeDescriptionMessage.newBuilder()
+                .setVersion(release.version())
+                .setMinFeatureLevel(release.minFeatureLevel())
+                .setMaxFeatureLevel(release.maxFeatureLevel())
+                .setActiveFeatureLevel(activeLevel)
+                .build()
+                .toByteArray();
     }
 }

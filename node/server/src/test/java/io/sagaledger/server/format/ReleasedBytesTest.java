@@ -11,17 +11,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Reads all golden bytes of 0.3.0, and those of 0.2.0 that its logs can contain, which excludes reads and its sample messages for local steps.
+ * Reads the golden bytes that 0.3.0 and 0.4.0 store, and those of 0.2.0 that its logs can contain, which excludes reads and its sample messages for local steps.
  * {@code bin/update-golden-bytes} does not rewrite them.
  */
 class ReleasedBytesTest {
+    private static final Path GOLDEN_DIRECTORY = Path.of("src/test/resources/golden");
+
     @ParameterizedTest
     @CsvFileSource(resources = "/golden/level2/writes.txt", delimiter = ' ')
     void preservesWrite(String name, String hex) {
@@ -34,26 +38,19 @@ class ReleasedBytesTest {
         assertPreserved(name, hex, MessageCodec::readMessage, MessageCodec::writeMessage);
     }
 
-    /** Nodes of 0.3.0 run in one cluster with this release, so every encoding stays. {@link GoldenBytesTest} ties the current files to the code. */
+    /** {@link GoldenBytesTest} ties the current files to the code. Messages that no log or file contains may change. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "audit-log-records",
-                "channel-messages",
-                "consensus-messages",
-                "enum-codes",
-                "group-records",
-                "history-records",
-                "history-rows",
-                "operations",
-                "responses",
-                "wal-records"
-            })
-    void preservesEveryEncodingOfLevel3(String name) throws IOException {
-        Path directory = Path.of("src/test/resources/golden");
+    @MethodSource("listStoredFormatFiles")
+    void preservesEveryStoredEncoding(Path releasedFile) throws IOException {
+        assertThat(Files.readAllLines(GOLDEN_DIRECTORY.resolve(releasedFile.getFileName())))
+                .containsAll(Files.readAllLines(releasedFile));
+    }
 
-        assertThat(Files.readAllLines(directory.resolve(name + ".txt")))
-                .containsAll(Files.readAllLines(directory.resolve("level3").resolve(name + ".txt")));
+    private static List<Path> listStoredFormatFiles() throws IOException {
+        try (Stream<Path> level3 = Files.list(GOLDEN_DIRECTORY.resolve("level3"));
+                Stream<Path> level4 = Files.list(GOLDEN_DIRECTORY.resolve("level4"))) {
+            return Stream.concat(level3, level4).sorted().toList();
+        }
     }
 
     /** The decoded value must have the same encoding again, or one with a new type code. */

@@ -10,7 +10,8 @@ public enum LevelRules {
     LEVEL_1,
     LEVEL_2,
     LEVEL_3,
-    LEVEL_4;
+    LEVEL_4,
+    LEVEL_5;
 
     /** Only tests of a future release have a level above {@link FeatureLevel#LATEST}. */
     static LevelRules forLevel(int featureLevel) {
@@ -18,7 +19,8 @@ public enum LevelRules {
             case FeatureLevel.LEVEL_1 -> LEVEL_1;
             case FeatureLevel.LEVEL_2 -> LEVEL_2;
             case FeatureLevel.LEVEL_3 -> LEVEL_3;
-            default -> LEVEL_4;
+            case FeatureLevel.LEVEL_4 -> LEVEL_4;
+            default -> LEVEL_5;
         };
     }
 

@@ -130,15 +130,15 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
                 entry.timeMillis(),
                 entry.leaderSite(),
                 Transcript.parseBytes(entry.payloadHex())));
-        if (isWrittenLevel()) {
+        if (isRecordedExactly()) {
             outputs.records().add("hash " + state.computeHash());
         }
         return outputs;
     }
 
-    /** Returns whether this release writes the shard's level, so that nodes of two releases exchange its bytes and compare its hashes. */
-    private boolean isWrittenLevel() {
-        return state.getMachine().getFeatureLevel() >= FeatureLevel.OLDEST_WRITTEN;
+    /** Returns whether the fixture of the shard's level has the exact bytes of messages and the state hashes. */
+    private boolean isRecordedExactly() {
+        return state.getMachine().getFeatureLevel() >= FeatureLevel.LEVEL_3;
     }
 
     /** Returns the balance and the held amount of the shard's first account. */
@@ -241,7 +241,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     }
 
     private void recordMessage(int destination, byte[] content) {
-        if (isWrittenLevel()) {
+        if (isRecordedExactly()) {
             outputs.records()
                     .add("sent %d %d %s"
                             .formatted(

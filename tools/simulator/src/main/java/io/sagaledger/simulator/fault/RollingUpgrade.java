@@ -26,15 +26,17 @@ import java.util.stream.Stream;
  * back, and finalizes that level once every node has the release.
  */
 public final class RollingUpgrade {
-    private static final int NEW_LEVEL = FeatureLevel.LATEST;
-    private static final int OLD_LEVEL = NEW_LEVEL - 1;
+    private static final int OLD_LEVEL = FeatureLevel.LATEST;
+    private static final int NEW_LEVEL = OLD_LEVEL + 1;
 
-    /** The previous release, in a cluster that it created. */
+    /** This release, in a cluster that it created. */
     public static final FeatureLevelConfig OLD_RELEASE =
             new FeatureLevelConfig(FeatureLevel.LEVEL_1, OLD_LEVEL, OLD_LEVEL);
 
-    private static final FeatureLevelConfig NEW_RELEASE =
+    /** The next release, in that cluster. */
+    public static final FeatureLevelConfig NEW_RELEASE =
             new FeatureLevelConfig(FeatureLevel.LEVEL_1, NEW_LEVEL, OLD_LEVEL);
+
     private static final long MIN_DURATION_NANOS = 500 * MILLISECOND;
     private static final long MAX_DURATION_NANOS = 10 * SECOND;
     private static final int STEPS_PER_ROLLBACK = 5;
