@@ -1,5 +1,6 @@
 package io.sagaledger.transport;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -7,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.transport.session.Carrier;
+import io.sagaledger.transport.wire.AcceptanceMessage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLException;
@@ -66,6 +68,11 @@ final class InboundConnection extends SimpleChannelInboundHandler<StreamRecord> 
 
     private void checkHandshake(ChannelHandlerContext context, ByteReader payload) {
         try {
+            if (Handshake.predatesNegotiation(payload)) {
+                acceptor.reportOutdatedPeer(context.channel().remoteAddress());
+                refuseConnection(context, Acceptor.OUTDATED_PEER_REASON);
+                return;
+            }
             Handshake offered = Handshake.readFrom(payload);
             String refusal = findRefusal(offered, context.pipeline().get(SslHandler.class));
             if (refusal == null) {
@@ -87,8 +94,14 @@ final class InboundConnection extends SimpleChannelInboundHandler<StreamRecord> 
         accepted = new Accepted(handshake.sourceNode(), session);
         handshakeTimeout.cancel();
         context.pipeline().get(StreamRecordDecoder.class).allowDataPackets();
-        context.writeAndFlush(StreamRecord.encode(
-                StreamRecord.ACCEPTANCE, config.description().get(), context.alloc()));
+        var acceptance = AcceptanceMessage.newBuilder()
+                .setProtocolVersion(handshake
+                        .versions()
+                        .findCommonVersion(ProtocolVersions.SUPPORTED)
+                        .orElseThrow())
+                .setDescription(ByteString.copyFrom(config.description().get()))
+                .build();
+        context.writeAndFlush(StreamRecord.encode(StreamRecord.ACCEPTANCE, acceptance.toByteArray(), context.alloc()));
     }
 
     private @Nullable String findRefusal(Handshake offered, @Nullable SslHandler tls) {

@@ -1,5 +1,6 @@
 package io.sagaledger.transport;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.transport.session.SegmentLimit;
+import io.sagaledger.transport.wire.AcceptanceMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,20 +96,32 @@ final class OutboundConnection extends SimpleChannelInboundHandler<StreamRecord>
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, StreamRecord record) {
+    protected void channelRead0(ChannelHandlerContext context, StreamRecord record)
+            throws InvalidProtocolBufferException {
         if (closed) {
             return;
         }
         if (accepted) {
             listener.onAcknowledgement(record.payload());
         } else if (record.type() == StreamRecord.ACCEPTANCE) {
-            accepted = true;
-            cancelHandshakeTimeout();
-            listener.onAccepted(context.channel(), handshake, record.copyPayload());
+            checkAcceptance(context.channel(), AcceptanceMessage.parseFrom(record.copyPayload()));
         } else {
             String text = new String(record.copyPayload(), StandardCharsets.UTF_8);
             reportFailure(Failure.REFUSED, "refused: " + text.replaceAll("\\P{Print}", "?"));
         }
+    }
+
+    private void checkAcceptance(Channel connection, AcceptanceMessage acceptance) {
+        if (!handshake.versions().containsVersion(acceptance.getProtocolVersion())) {
+            reportFailure(
+                    Failure.REFUSED,
+                    "the acceptor selected peer protocol version=%d, expected %s"
+                            .formatted(acceptance.getProtocolVersion(), handshake.versions()));
+            return;
+        }
+        accepted = true;
+        cancelHandshakeTimeout();
+        listener.onAccepted(connection, handshake, acceptance.getDescription().toByteArray());
     }
 
     @Override

@@ -19,7 +19,7 @@ record StreamRecord(int type, ByteReader payload) {
     /** A packet of the session. */
     static final int PACKET = 0;
 
-    /** Accepts the handshake. The payload is the acceptor's description. */
+    /** Accepts the handshake. The payload is an {@code AcceptanceMessage}. */
     static final int ACCEPTANCE = 1;
 
     static final int HEADER_BYTES = 4 * Integer.BYTES;

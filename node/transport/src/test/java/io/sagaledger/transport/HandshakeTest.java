@@ -12,9 +12,17 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
     @Property
     void reportsMutatedHandshakeOnlyAsMalformed(@ForAll Random random) {
-        byte[] encoded =
-                new Handshake("cluster", "settings", 1, 2, 3, new byte[DatagramCipher.KEY_BYTES], false).encode();
-        encoded[random.nextInt(encoded.length)] = (byte) random.nextInt();
+        byte[] encoded = new Handshake(
+                        ProtocolVersions.SUPPORTED,
+                        "cluster",
+                        "settings",
+                        1,
+                        2,
+                        3,
+                        new byte[DatagramCipher.KEY_BYTES],
+                        false)
+                .encode();
+        encoded[random.nextInt(100)] = (byte) random.nextInt();
 
         try {
             assertThat(Handshake.readFrom(new ByteReader(encoded)).sourceNode()).isNotNegative();
@@ -25,9 +33,9 @@ class HandshakeTest {
 
     @Test
     void hasPinnedEncoding() {
-        assertThat(new Handshake("c", "s", 1, 2, 3, new byte[] {4}, false).encode())
+        assertThat(new Handshake(ProtocolVersions.SUPPORTED, "c", "s", 1, 2, 3, new byte[] {4}, false).encode())
                 .asHexString()
-                .isEqualTo("03000000016301730102030000000104" + "00".repeat(4_080));
+                .isEqualTo("0400000016080410041A0163220173280130023D03000000420104" + "00".repeat(4_069));
         assertThat(Lane.values())
                 .extracting(lane -> lane + "=" + lane.getCode())
                 .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4", "LOAD_REPORT=5");

@@ -2,8 +2,9 @@ package io.sagaledger.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -12,6 +13,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.transport.wire.AcceptanceMessage;
+import io.sagaledger.transport.wire.HandshakeMessage;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,8 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class PeerTransportTest {
@@ -115,7 +117,16 @@ class PeerTransportTest {
             throws Exception {
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
             assertThat(exchangeHandshake(
-                            socket, new Handshake(clusterId, settings, DIALER, destination, 0, KEY, false)))
+                            socket,
+                            new Handshake(
+                                    ProtocolVersions.SUPPORTED,
+                                    clusterId,
+                                    settings,
+                                    DIALER,
+                                    destination,
+                                    0,
+                                    KEY,
+                                    false)))
                     .contains(reason);
         }
         assertThat(deliveries).isEmpty();
@@ -124,39 +135,70 @@ class PeerTransportTest {
     @Test
     void refusesToResumeUnknownSession() throws Exception {
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
-            assertThat(exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY, true)))
+            assertThat(exchangeHandshake(
+                            socket,
+                            new Handshake(
+                                    ProtocolVersions.SUPPORTED, "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, true)))
                     .contains("the session has ended");
         }
         assertThat(deliveries).isEmpty();
     }
 
-    @Test
-    void tellsDialerOfReleasedProtocolVersionWhyItIsRefused() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void tellsDialerOfReleasedProtocolVersionWhyItIsRefused(int version) throws Exception {
         var handshake = new ByteWriter();
-        handshake.writeInt(1);
+        handshake.writeInt(version);
         handshake.writeString("cluster");
 
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
             assertThat(exchangeHandshake(socket, handshake.toByteArray()))
-                    .contains("the dialer has peer protocol version=1 and the acceptor has version=3");
+                    .contains("the dialer runs release 0.4.0 or earlier", "stop all nodes");
         }
         assertThat(deliveries).isEmpty();
     }
 
-    /** Release 0.2.0 speaks version 2, and promised that later upgrades go node by node. */
     @Test
-    @ExpectedToFail(value = "K30", withExceptions = MultipleFailuresError.class)
-    void acceptsProtocolVersion2() throws Exception {
+    void selectsItsHighestVersionForALaterReleaseAndIgnoresUnknownFields() throws Exception {
+        var offer = HandshakeMessage.newBuilder()
+                .setMinProtocolVersion(ProtocolVersions.SUPPORTED.min())
+                .setMaxProtocolVersion(ProtocolVersions.SUPPORTED.max() + 2)
+                .setClusterId("cluster")
+                .setSharedSettings("settings")
+                .setSourceNode(DIALER)
+                .setDestinationNode(ACCEPTOR)
+                .setDatagramKey(ByteString.copyFrom(KEY))
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(
+                                99,
+                                UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                        .build());
         var handshake = new ByteWriter();
-        handshake.writeInt(2);
-        handshake.writeString("another-cluster");
+        handshake.writeInt(ProtocolVersions.FIRST_NEGOTIATED);
+        handshake.writeBytes(offer.build().toByteArray());
 
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
-            String refusal = exchangeHandshake(socket, handshake.toByteArray());
+            socket.getOutputStream().write(encodeRecord(StreamRecord.HANDSHAKE, handshake.toByteArray()));
 
-            assertThat(refusal).isNotEmpty();
-            assertAll(() -> assertThat(refusal).doesNotContain("peer protocol version=2"));
+            ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(StreamRecord.HEADER_BYTES));
+            byte[] payload = socket.getInputStream().readNBytes(header.getInt());
+            assertThat(header.getInt()).isEqualTo(StreamRecord.ACCEPTANCE);
+            assertThat(AcceptanceMessage.parseFrom(payload).getProtocolVersion())
+                    .isEqualTo(ProtocolVersions.SUPPORTED.max());
         }
+    }
+
+    @Test
+    void refusesDialerWithoutACommonVersion() throws Exception {
+        int version = ProtocolVersions.SUPPORTED.max() + 1;
+        var handshake = new Handshake(
+                new ProtocolVersions(version, version + 1), "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false);
+
+        try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
+            assertThat(exchangeHandshake(socket, handshake))
+                    .contains("the dialer supports peer protocol versions %d to %d".formatted(version, version + 1));
+        }
+        assertThat(deliveries).isEmpty();
     }
 
     @Test
@@ -390,7 +432,9 @@ class PeerTransportTest {
         int port = startAcceptor(createTls(authority, "node2")).getPort();
         try (Socket socket =
                 createJdkContext(authority, credentials).getSocketFactory().createSocket(LOOPBACK, port)) {
-            return exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false));
+            return exchangeHandshake(
+                    socket,
+                    new Handshake(ProtocolVersions.SUPPORTED, "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false));
         }
     }
 

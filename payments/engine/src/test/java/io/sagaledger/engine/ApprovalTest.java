@@ -24,7 +24,6 @@ import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.EndpointCall;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,21 +76,6 @@ class ApprovalTest {
         assertStaleEpoch(new SubmitVerdict(declined, false, 1), false);
         cluster.runSaga(new SubmitVerdict(undecided, true, 2));
         assertStaleEpoch(new SubmitVerdict(undecided, true, 1), true);
-    }
-
-    @Test
-    void marksNoStaleVerdictAsDefinitiveAtLevel3() {
-        TestCluster released = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
-        released.createParticipant("bank", "https://bank.example/approvals");
-        released.createAccount(PAYER, "bank", 100);
-        TransferId id =
-                released.runSaga(createRequest("key", PAYEE, 100, false)).id();
-        released.changeOwners();
-
-        Response response = released.submitRequest(new SubmitVerdict(id, true, 1));
-
-        assertProblem(response, ErrorCode.STALE_EPOCH);
-        assertThat(response.isDefinitive()).isFalse();
     }
 
     /** Checks the response as the forwarding node decodes it. */

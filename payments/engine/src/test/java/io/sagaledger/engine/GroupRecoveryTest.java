@@ -3,7 +3,6 @@ package io.sagaledger.engine;
 import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -19,7 +18,6 @@ import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.group.GroupCall;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import java.util.Map;
@@ -31,8 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Rolls back shard 0, which coordinates, or shard 1, at each point of a group's life. */
 class GroupRecoveryTest {
@@ -282,28 +278,6 @@ class GroupRecoveryTest {
         assertThat(postGroup(REMOTE_LEGS).status().state()).isEqualTo(TransferState.COMPLETED);
         assertThat(fixture.listBalances(PAYERS)).containsExactly(980L, 990L, 1_000L);
         assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 0L, 10L);
-    }
-
-    /** Below level 4, no shard awaits its peers, so shard 1 declines the leg. */
-    @Test
-    @ExpectedToFail(value = "F79", withExceptions = MultipleFailuresError.class)
-    void debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCreditAtLevel3() {
-        cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_3);
-        fixture = new GroupFixture(null, cluster);
-        Runnable coordinatorRollback = cluster.prepareRollback(0);
-        Runnable payerRollback = cluster.prepareRollback(1);
-        fixture.runGroup("key", REMOTE_LEGS);
-        coordinatorRollback.run();
-        recoverCluster(payerRollback);
-        cluster.submitRequest(new Withdraw(PAYERS[1], "withdrawal", 995));
-        postGroup(REMOTE_LEGS);
-        cluster.reconcileShards(1, 2);
-        cluster.submitRequest(new Deposit(PAYERS[1], "deposit", 995));
-
-        postGroup(REMOTE_LEGS);
-
-        long balance = cluster.getAccount(PAYERS[1]).balance();
-        assertAll(() -> assertThat(balance).isEqualTo(990));
     }
 
     /** The first retry is lost too, while shard 1 defers its branch. */

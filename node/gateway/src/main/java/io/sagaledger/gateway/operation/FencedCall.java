@@ -10,7 +10,6 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.cluster.FencedWrite;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -42,9 +41,7 @@ record FencedCall(
         long inputWaitMillis = InputFence.checkInput(exchange);
         long expiryNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
-        long waitMillis = backend.getFeatureLevel() >= FeatureLevel.LEVEL_4
-                ? Math.min(inputWaitMillis, FencedWrite.TIMEOUT_MILLIS)
-                : 0;
+        long waitMillis = Math.min(inputWaitMillis, FencedWrite.TIMEOUT_MILLIS);
         return new FencedCall(call, deadlineMillis, waitMillis, key, expiryNanos, eventLoop);
     }
 

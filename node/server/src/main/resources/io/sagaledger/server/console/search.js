@@ -77,7 +77,7 @@ async function loadTransferOrGroup(id) {
   }
 }
 
-/** @param {unknown} error Until an upgrade is finalized, no group exists and reading one gets 409. */
+/** @param {unknown} error */
 function isNotFound(error) {
-  return error instanceof ApiError && (error.status === 404 || error.status === 409);
+  return error instanceof ApiError && error.status === 404;
 }

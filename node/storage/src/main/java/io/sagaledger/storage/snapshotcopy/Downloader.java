@@ -5,6 +5,7 @@ import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.wire.ResourceKind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -171,8 +172,7 @@ final class Downloader {
     }
 
     private static boolean hasExpectedLength(SnapshotCopyMessage.Request request, SnapshotCopyMessage.Data data) {
-        return request.resource().kind() == Resource.Kind.OFFER
-                || data.content().getRemaining() == request.length();
+        return request.resource().kind() == ResourceKind.OFFER || data.content().getRemaining() == request.length();
     }
 
     private void checkOverdueRequest(PendingRequest request, long nowNanos) {
@@ -191,7 +191,7 @@ final class Downloader {
         } else if (nowNanos - source.replyNanos >= RETRY_TIMEOUT_NANOS
                 && nowNanos - source.probeNanos >= RETRY_TIMEOUT_NANOS) {
             source.probeNanos = nowNanos;
-            var resource = new Resource(request.message.resource().shard(), Resource.Kind.STATE, 0);
+            var resource = new Resource(request.message.resource().shard(), ResourceKind.STATE, 0);
             sender.sendFrame(
                     sourceNode, new SnapshotCopyMessage.Request(nextRequestId++, resource, 0, 1).encodeFrame());
         }

@@ -8,6 +8,7 @@ import io.sagaledger.storage.file.StorageFile;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
 import io.sagaledger.storage.task.ShardContext;
+import io.sagaledger.storage.wire.ResourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class ShardPeers {
     /** Asks for the latest checkpoint of {@code node}. The result is empty if it has none or does not answer. */
     void requestOffer(int node, Consumer<Optional<Offer>> onResult) {
         List<ByteReader> replies = new ArrayList<>();
-        Resource resource = new Resource(context.shard(), Resource.Kind.OFFER, 0);
+        Resource resource = new Resource(context.shard(), ResourceKind.OFFER, 0);
         downloader.startDownload(new Download(
                 resource,
                 0,
@@ -78,7 +79,7 @@ public final class ShardPeers {
                 target.sync();
             }
         };
-        Resource resource = new Resource(context.shard(), Resource.Kind.STATE, offer.checkpointId());
+        Resource resource = new Resource(context.shard(), ResourceKind.STATE, offer.checkpointId());
         downloader.startDownload(new Download(
                 resource, 0, offer.metadata().stateBytes(), List.of(offer.node()), context.scope(), sink, completion));
     }
@@ -95,7 +96,7 @@ public final class ShardPeers {
                 content.getArray(),
                 content.getPosition(),
                 content.getRemaining() / Pages.PAGE_BYTES);
-        Resource resource = new Resource(context.shard(), Resource.Kind.HISTORY, historyTerm);
+        Resource resource = new Resource(context.shard(), ResourceKind.HISTORY, historyTerm);
         downloader.startDownload(new Download(
                 resource,
                 startPage * Pages.PAGE_BYTES,

@@ -25,6 +25,7 @@ public record ShardSource(
             case OFFER -> createOffer(nowNanos);
             case STATE -> readState(request, nowNanos);
             case HISTORY -> readRequestedPages(request);
+            case UNRECOGNIZED -> null;
         };
     }
 

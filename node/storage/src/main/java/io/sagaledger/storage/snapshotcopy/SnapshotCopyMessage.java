@@ -1,40 +1,23 @@
 package io.sagaledger.storage.snapshotcopy;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.CodeTable;
-import io.sagaledger.codec.Coded;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.storage.wire.DataReply;
+import io.sagaledger.storage.wire.ReadRequest;
+import io.sagaledger.storage.wire.SnapshotCopyHeader;
+import io.sagaledger.storage.wire.UnavailableReply;
+import org.jspecify.annotations.Nullable;
 
 /** A frame between the storage of two nodes. Requests are idempotent, so frames may be lost, repeated or reordered. */
 sealed interface SnapshotCopyMessage {
-    int FORMAT_VERSION = 1;
-
     /** The limit on the length of a request. */
     int MAX_CHUNK_BYTES = 4 << 20;
 
     /** The limit on the size of a frame without its data. */
     int MAX_OVERHEAD_BYTES = 64;
-
-    enum Type implements Coded {
-        REQUEST(0),
-        DATA(1),
-        UNAVAILABLE(2);
-
-        static final CodeTable<Type> CODES = CodeTable.of(Type.class);
-
-        private final int code;
-
-        Type(int code) {
-            this.code = code;
-        }
-
-        @Override
-        public int getCode() {
-            return code;
-        }
-    }
 
     record Request(long requestId, Resource resource, long position, int length) implements SnapshotCopyMessage {}
 
@@ -44,52 +27,60 @@ sealed interface SnapshotCopyMessage {
 
     long requestId();
 
-    static SnapshotCopyMessage decodeFrame(byte[] frame) {
+    /** Returns null for a message type of a later release. */
+    static @Nullable SnapshotCopyMessage decodeFrame(byte[] frame) {
         if (!Checksums.hasValidTrailer(0, frame, 0, frame.length)) {
             throw new MalformedDataException("checksum mismatch in a frame of length=" + frame.length);
         }
         ByteReader reader = new ByteReader(frame, 0, frame.length - Checksums.BYTES);
-        int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("unsupported frame version=" + version);
+        SnapshotCopyHeader header;
+        try {
+            header = SnapshotCopyHeader.parseFrom(reader.readBytes());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new MalformedDataException(exception.toString());
         }
-        long requestId = reader.readLong();
-        return switch (reader.readCode(Type.CODES)) {
-            case REQUEST -> decodeRequest(requestId, reader);
-            case DATA -> new Data(requestId, reader.readSlice());
-            case UNAVAILABLE -> new Unavailable(requestId);
+        return switch (header.getTypeCase()) {
+            case REQUEST -> toRequest(header.getRequestId(), header.getRequest());
+            case DATA -> new Data(header.getRequestId(), reader.readSlice());
+            case UNAVAILABLE -> new Unavailable(header.getRequestId());
+            case TYPE_NOT_SET -> null;
         };
     }
 
-    private static Request decodeRequest(long requestId, ByteReader reader) {
-        Resource resource = new Resource(reader.readVarInt(), reader.readCode(Resource.Kind.CODES), reader.readLong());
-        long position = reader.readVarLong();
-        int length = reader.readVarInt();
-        if (position < 0 || length > MAX_CHUNK_BYTES) {
-            throw new MalformedDataException("invalid request with position=%d, length=%d".formatted(position, length));
+    private static Request toRequest(long requestId, ReadRequest request) {
+        if (request.getShard() < 0
+                || request.getPosition() < 0
+                || request.getLength() < 0
+                || request.getLength() > MAX_CHUNK_BYTES) {
+            throw new MalformedDataException("invalid request with shard=%d, position=%d, length=%d"
+                    .formatted(request.getShard(), request.getPosition(), request.getLength()));
         }
-        return new Request(requestId, resource, position, length);
+        var resource = new Resource(request.getShard(), request.getKind(), request.getCheckpointId());
+        return new Request(requestId, resource, request.getPosition(), request.getLength());
+    }
+
+    private SnapshotCopyHeader createHeader() {
+        SnapshotCopyHeader.Builder header = SnapshotCopyHeader.newBuilder().setRequestId(requestId());
+        switch (this) {
+            case Request request ->
+                header.setRequest(ReadRequest.newBuilder()
+                        .setShard(request.resource().shard())
+                        .setKind(request.resource().kind())
+                        .setCheckpointId(request.resource().checkpointId())
+                        .setPosition(request.position())
+                        .setLength(request.length()));
+            case Data _ -> header.setData(DataReply.getDefaultInstance());
+            case Unavailable _ -> header.setUnavailable(UnavailableReply.getDefaultInstance());
+        }
+        return header.build();
     }
 
     default byte[] encodeFrame() {
         int dataBytes = this instanceof Data data ? data.content().getRemaining() : 0;
         ByteWriter writer = new ByteWriter(MAX_OVERHEAD_BYTES + dataBytes);
-        writer.writeByte(FORMAT_VERSION);
-        writer.writeLong(requestId());
-        switch (this) {
-            case Request request -> {
-                writer.writeCode(Type.REQUEST);
-                writer.writeVarLong(request.resource().shard());
-                writer.writeCode(request.resource().kind());
-                writer.writeLong(request.resource().checkpointId());
-                writer.writeVarLong(request.position());
-                writer.writeVarLong(request.length());
-            }
-            case Data data -> {
-                writer.writeCode(Type.DATA);
-                writer.writeBytes(data.content().getArray(), data.content().getPosition(), dataBytes);
-            }
-            case Unavailable _ -> writer.writeCode(Type.UNAVAILABLE);
+        writer.writeBytes(createHeader().toByteArray());
+        if (this instanceof Data data) {
+            writer.writeBytes(data.content().getArray(), data.content().getPosition(), dataBytes);
         }
         writer.writeInt(Checksums.computeChecksum(0, writer.getArray(), 0, writer.size()));
         return writer.toByteArray();

@@ -63,6 +63,7 @@ public final class SnapshotCopyService {
             case SnapshotCopyMessage.Request request -> queueRequest(sourceNode, request);
             case SnapshotCopyMessage.Data data -> downloader.onData(sourceNode, data);
             case SnapshotCopyMessage.Unavailable(long requestId) -> downloader.onUnavailable(sourceNode, requestId);
+            case null -> {}
         }
     }
 

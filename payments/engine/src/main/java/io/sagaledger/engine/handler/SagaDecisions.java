@@ -27,7 +27,6 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -167,7 +166,6 @@ final class SagaDecisions {
         Principal principal = caller.principal();
         boolean stale = context.isStale(request.epoch());
         long currentEpoch = context.getStamp().epoch();
-        boolean reportsDefinitive = context.getFeatureLevel() >= FeatureLevel.LEVEL_4;
         Validator validator = transfer -> {
             if (maySubmitVerdict(principal, request.role(), transfer)) {
                 return stale
@@ -175,7 +173,7 @@ final class SagaDecisions {
                                 ErrorCode.STALE_EPOCH,
                                 "epoch=" + request.epoch() + " is not the current epoch " + currentEpoch,
                                 null,
-                                reportsDefinitive && hasEpochEndedUndecided(request, transfer, currentEpoch))
+                                hasEpochEndedUndecided(request, transfer, currentEpoch))
                         : null;
             }
             return transfer.isVisibleTo(principal)

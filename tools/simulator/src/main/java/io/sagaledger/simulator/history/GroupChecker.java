@@ -11,12 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/**
- * Checks that all legs of a transfer group have its outcome, and that only the failed leg tells the cause.
- *
- * @param level4StartTime the logical time before which feature level 4 cannot have been active
- */
-record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker participants, long level4StartTime) {
+/** Checks that all legs of a transfer group have its outcome, and that only the failed leg tells the cause. */
+record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker participants) {
     static boolean isLeg(Response.Transfer transfer) {
         return transfer.attributes().group() != null;
     }
@@ -69,8 +65,7 @@ record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker pa
             Invariant.VISIBILITY.checkCondition(
                     read.getPrincipal().canAccess(leg.payerParticipantId()), "%s reveals the group of %s", read, leg);
             Invariant.GROUP_ATOMICITY.checkCondition(
-                    !status.state().isTerminal()
-                            || (leg.state() == status.state() && isPermittedReason(leg, status, read)),
+                    !status.state().isTerminal() || (leg.state() == status.state() && isPermittedReason(leg, status)),
                     "%s contradicts %s",
                     read,
                     leg);
@@ -81,16 +76,14 @@ record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker pa
     }
 
     /** Several legs can fail by themselves, and {@link AccountRuleChecker} checks each of their reasons. */
-    private boolean isPermittedReason(Response.Transfer leg, Response.GroupStatus status, Operation read) {
+    private boolean isPermittedReason(Response.Transfer leg, Response.GroupStatus status) {
         if (getMembership(leg).legIndex() != status.failedLegIndex() || leg.reason() == status.reason()) {
             return status.reason() != Reason.GROUP_FAILED;
         }
-        if (status.reason() == Reason.PAYER_SUSPENDED || status.reason() == Reason.PAYEE_SUSPENDED) {
-            // Below level 4 a suspension fails a group only through a refusal by the leg.
-            return read.getEndTime() > level4StartTime;
-        }
         // These can fail a group without a refusal by the leg itself.
         return status.reason() == Reason.EXPIRED
+                || status.reason() == Reason.PAYER_SUSPENDED
+                || status.reason() == Reason.PAYEE_SUSPENDED
                 || status.reason() == Reason.PAYER_FROZEN
                 || status.reason() == Reason.PAYER_CLOSED
                 || status.reason() == Reason.CAPACITY_EXCEEDED;

@@ -8,10 +8,8 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetPositions;
-import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -143,7 +141,7 @@ public final class HistoryChecker {
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         var participants = new ParticipantChecker(changes, observations, writes);
         ledger.getTransfers().forEach(participants::checkSuspension);
-        new GroupChecker(ledger, writes, participants, findLevel4StartTime(operations)).checkGroups(operations);
+        new GroupChecker(ledger, writes, participants).checkGroups(operations);
         operations.forEach(participants::checkIdRanges);
         participants.checkAccountLists(
                 operations, ledger.getAccounts(), cluster.getTopology().sharding());
@@ -153,19 +151,6 @@ public final class HistoryChecker {
         positions.checkFinalPositions(readPositions());
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new ApprovalChecker(cluster, ledger, writes).checkApprovals();
-    }
-
-    /** Returns the earliest logical time at which feature level 4 can have been active, or {@link Observations#NEVER}. */
-    private long findLevel4StartTime(List<Operation> operations) {
-        if (cluster.getNodes().getFirst().getFeatureLevels().getMinActiveLevel() >= FeatureLevel.LEVEL_4) {
-            return Long.MIN_VALUE;
-        }
-        return operations.stream()
-                .filter(operation -> operation.getRequest() instanceof FinalizeFeatureLevel(int level)
-                        && level >= FeatureLevel.LEVEL_4)
-                .mapToLong(Operation::getStartTime)
-                .min()
-                .orElse(Observations.NEVER);
     }
 
     private Response.Positions readPositions() {

@@ -66,11 +66,6 @@ public record UpdateAccount(
         };
     }
 
-    @Override
-    public int getMinFeatureLevel() {
-        return expectedVersion == ANY_VERSION ? SPEC.minFeatureLevel() : FeatureLevel.LEVEL_3;
-    }
-
     /** A freeze or closure must pass when new writes are refused. */
     @Override
     public WorkClass getWorkClass() {

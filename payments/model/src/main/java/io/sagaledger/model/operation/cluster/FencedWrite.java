@@ -51,7 +51,7 @@ public record FencedWrite(
 
     @Override
     public int getMinFeatureLevel() {
-        return Math.max(waitMillis > 0 ? FeatureLevel.LEVEL_4 : SPEC.minFeatureLevel(), write.getMinFeatureLevel());
+        return write.getMinFeatureLevel();
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.replica.machine.Principal;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -122,15 +121,8 @@ final class RefundCall {
 
         void startSearch() {
             for (int shard = 0; shard < shardCount; shard++) {
-                var request = new FindRefundPayer(shard, originalId, true);
-                call.submitRequest(call.getPrincipal(), request, response -> {
-                    // A node of release 0.3.0 executes it only for the operator.
-                    if (response instanceof Response.Problem problem && problem.code() == ErrorCode.FORBIDDEN) {
-                        call.submitRequest(Principal.OPERATOR, request, this::onShardResponse);
-                    } else {
-                        onShardResponse(response);
-                    }
-                });
+                call.submitRequest(
+                        call.getPrincipal(), new FindRefundPayer(shard, originalId, true), this::onShardResponse);
             }
         }
 
