@@ -463,6 +463,38 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/EventLine'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/messages:
+    get:
+      operationId: streamMessages
+      tags: [streams]
+      summary: Stream the approval requests and notices of a participant whose delivery is pull
+      description: >-
+        The schema describes one line. Open one stream per site. A message that is not acknowledged within 1 s is sent
+        again on another stream, and after 10 s its stream ends. An idle stream has a blank line every 10 s, or every
+        200 ms with the header `Sagaledger-Keep-Alive: ?1`.
+      responses:
+        '200':
+          description: A line with the stream's id, and then the messages.
+          content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/MessageLine'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/messages/acknowledgements:
+    post:
+      operationId: acknowledgeMessages
+      tags: [streams]
+      summary: Acknowledge the messages of a stream up to and including a sequence
+      description: >-
+        Any node accepts it. For a request it means pending, and for a notice delivered. It has no effect on a stream that
+        has ended. A sequence that the stream has not sent ends that stream with invalid_acknowledgement.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Acknowledgement'}}}
+      responses:
+        '200':
+          description: The node has passed the acknowledgement on.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Acknowledgement'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/losses:
     get:
       operationId: listLosses
@@ -664,6 +696,26 @@ paths:
         '200':
           description: The participant. Its signing secret is unchanged.
           content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/participants/{name}/availability:
+    put:
+      operationId: putAvailability
+      tags: [operator]
+      summary: Sign a participant off or on (the participant itself, or the operator)
+      description: >-
+        While it is signed off, a new transfer, refund or leg to its accounts ends with the reason payee_declined and the
+        code AB08. Payments that already wait for it keep their deadline.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityUpdate'}}}
+      responses:
+        '200':
+          description: Every shard enforces this availability.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Availability'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/participants/{name}/holds/release:
@@ -1698,6 +1750,7 @@ components:
             - reject_transfer
             - void_transfer
             - submit_verdict
+            - acknowledge_messages
             - create_refund
             - create_transfer_group
             - get_transfer_group
@@ -1714,6 +1767,8 @@ components:
             - put_participant
             - put_fee
             - update_participant
+            - put_availability
+            - create_token
             - create_operator_token
             - revoke_operator_token
             - list_audit_log
@@ -1748,6 +1803,8 @@ components:
         details: {type: boolean}
         limit: {type: integer}
         cursor: {type: string}
+        stream: {type: string}
+        sequence: {type: integer, format: int64}
         approved: {type: boolean}
         type: {$ref: '#/components/schemas/ApprovalType'}
         epoch: {type: integer, format: int64}
@@ -1755,6 +1812,11 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         credit_approval_url: {type: string, nullable: true}
+        delivery: {$ref: '#/components/schemas/Delivery'}
+        approves_debits: {type: boolean}
+        approves_credits: {type: boolean}
+        max_streams: {type: integer}
+        available: {type: boolean}
         quotas: {$ref: '#/components/schemas/Quotas'}
         role: {$ref: '#/components/schemas/OperatorRole'}
         key_hours: {type: integer}
@@ -1795,11 +1857,48 @@ components:
         - $ref: '#/components/schemas/ReleasedHolds'
         - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Participant'
+        - $ref: '#/components/schemas/Availability'
+        - $ref: '#/components/schemas/Acknowledgement'
         - $ref: '#/components/schemas/Token'
         - $ref: '#/components/schemas/RevokedToken'
         - $ref: '#/components/schemas/SigningSecret'
         - $ref: '#/components/schemas/AuditLogPage'
         - $ref: '#/components/schemas/Problem'
+    MessageLine:
+      type: object
+      description: The first line has only stream and site, and a last line only error. Any other is a message.
+      additionalProperties: false
+      properties:
+        stream: {type: string, description: The id for acknowledgements.}
+        error: {$ref: '#/components/schemas/Problem'}
+        sequence: {type: integer, format: int64, description: Counts the messages of this stream from 1.}
+        type: {type: string, enum: [approve, approve_credit, credited, cancel]}
+        transfer_id: {type: string}
+        epoch: {type: integer, format: int64, description: The epoch for the verdict.}
+        site: {type: string, description: 'In the first line the site of the stream, and otherwise that of the owner.'}
+        payer: {$ref: '#/components/schemas/AccountId'}
+        payee: {$ref: '#/components/schemas/AccountId'}
+        payer_participant: {type: string, nullable: true}
+        payee_participant: {type: string, nullable: true}
+        amount: {$ref: '#/components/schemas/Amount'}
+        deadline: {type: string, format: date-time}
+        kind: {type: string}
+        currency: {$ref: '#/components/schemas/Currency'}
+        reference: {type: string, nullable: true}
+        metadata: {type: object, additionalProperties: {type: string}}
+        key: {type: string, description: Only for the participant of the payer.}
+        group_id: {type: string}
+        leg: {type: integer}
+        refund_of: {type: string}
+        reason: {type: string, description: Why the transfer of a cancel was compensated.}
+        reason_code: {type: string}
+    Acknowledgement:
+      type: object
+      additionalProperties: false
+      required: [stream, sequence]
+      properties:
+        stream: {type: string}
+        sequence: {type: integer, format: int64, minimum: 1}
     EventLine:
       type: object
       description: Has exactly one property. An error is the last line of its stream.
@@ -1895,12 +1994,33 @@ components:
       properties:
         from: {$ref: '#/components/schemas/AccountId'}
         to: {$ref: '#/components/schemas/AccountId'}
+    Delivery:
+      type: string
+      description: Whether approval requests and notices are posted to the participant's URLs, or read from /v1/messages.
+      enum: [push, pull]
+    AvailabilityUpdate:
+      type: object
+      additionalProperties: false
+      required: [available]
+      properties:
+        available: {type: boolean}
+    Availability:
+      type: object
+      additionalProperties: false
+      required: [name, available]
+      properties:
+        name: {$ref: '#/components/schemas/ParticipantName'}
+        available: {type: boolean}
     ParticipantUpdate:
       type: object
       additionalProperties: false
       properties:
         approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent is unchanged. Null disables approval.}
         credit_approval_url: {type: string, nullable: true, maxLength: 2048, description: Is asked before each credit and told the outcome. Absent is unchanged. Null removes it.}
+        delivery: {$ref: '#/components/schemas/Delivery'}
+        approves_debits: {type: boolean, description: 'With pull, whether it is asked about debits. With push, it must agree with approval_url. Absent is unchanged, also when delivery changes.'}
+        approves_credits: {type: boolean, description: The same for credits and credit_approval_url.}
+        max_streams: {type: integer, minimum: 1, maximum: 64, description: The most message streams that it may have open in the cluster. It is 8 at first.}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges:
           type: array
@@ -1940,6 +2060,11 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         credit_approval_url: {type: string, nullable: true}
+        delivery: {$ref: '#/components/schemas/Delivery'}
+        approves_debits: {type: boolean}
+        approves_credits: {type: boolean}
+        max_streams: {type: integer}
+        available: {type: boolean, description: False while the participant is signed off.}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}
         quotas: {$ref: '#/components/schemas/Quotas'}
@@ -1952,6 +2077,11 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         credit_approval_url: {type: string, nullable: true}
+        delivery: {$ref: '#/components/schemas/Delivery'}
+        approves_debits: {type: boolean}
+        approves_credits: {type: boolean}
+        max_streams: {type: integer}
+        available: {type: boolean, description: False while the participant is signed off.}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}
         quotas: {$ref: '#/components/schemas/Quotas'}
@@ -2192,5 +2322,7 @@ components:
             - no_quorum
             - not_ready
             - outcome_unknown
+            - acknowledgement_timeout
+            - invalid_acknowledgement
         detail: {type: string}
         field: {type: string, description: The invalid field or parameter or header.}

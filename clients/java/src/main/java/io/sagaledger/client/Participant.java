@@ -17,7 +17,37 @@ public record Participant(
         @Nullable Quotas quotas,
         @JsonInclude @Nullable String creditApprovalUrl,
         Status status,
-        List<IdRange> accountIdRanges) {
+        List<IdRange> accountIdRanges,
+        Delivery delivery,
+        boolean approvesDebits,
+        boolean approvesCredits,
+        int maxStreams,
+        boolean available) {
+    private static final int DEFAULT_MAX_STREAMS = 8;
+
+    public Participant(
+            String name,
+            @Nullable String approvalUrl,
+            String signingSecret,
+            @Nullable Quotas quotas,
+            @Nullable String creditApprovalUrl,
+            Status status,
+            List<IdRange> accountIdRanges) {
+        this(
+                name,
+                approvalUrl,
+                signingSecret,
+                quotas,
+                creditApprovalUrl,
+                status,
+                accountIdRanges,
+                Delivery.PUSH,
+                approvalUrl != null,
+                creditApprovalUrl != null,
+                DEFAULT_MAX_STREAMS,
+                true);
+    }
+
     public Participant(String name, @Nullable String approvalUrl, String signingSecret, @Nullable Quotas quotas) {
         this(name, approvalUrl, signingSecret, quotas, null, Status.ACTIVE, List.of());
     }
@@ -33,6 +63,17 @@ public record Participant(
         @JsonProperty("suspended")
         SUSPENDED
     }
+
+    /** Whether approval requests and notices are posted to the participant's URLs, or read from its message streams. */
+    public enum Delivery {
+        @JsonProperty("push")
+        PUSH,
+        @JsonProperty("pull")
+        PULL
+    }
+
+    /** {@code available} is false while the participant is signed off. */
+    public record Availability(String name, boolean available) {}
 
     /** The account ids from {@code from} to {@code to}, both inclusive. */
     public record IdRange(long from, long to) {}
@@ -74,7 +115,35 @@ public record Participant(
             @Nullable Quotas quotas,
             @JsonInclude @Nullable String creditApprovalUrl,
             Status status,
-            List<IdRange> accountIdRanges) {
+            List<IdRange> accountIdRanges,
+            Delivery delivery,
+            boolean approvesDebits,
+            boolean approvesCredits,
+            int maxStreams,
+            boolean available) {
+        public Summary(
+                String name,
+                @Nullable String approvalUrl,
+                List<Integer> tokenIds,
+                @Nullable Quotas quotas,
+                @Nullable String creditApprovalUrl,
+                Status status,
+                List<IdRange> accountIdRanges) {
+            this(
+                    name,
+                    approvalUrl,
+                    tokenIds,
+                    quotas,
+                    creditApprovalUrl,
+                    status,
+                    accountIdRanges,
+                    Delivery.PUSH,
+                    approvalUrl != null,
+                    creditApprovalUrl != null,
+                    DEFAULT_MAX_STREAMS,
+                    true);
+        }
+
         public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds, @Nullable Quotas quotas) {
             this(name, approvalUrl, tokenIds, quotas, null, Status.ACTIVE, List.of());
         }

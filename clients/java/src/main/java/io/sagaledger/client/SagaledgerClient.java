@@ -378,6 +378,13 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitUpdate(changes.addTo(createLine("update_participant").put("name", name)), Participant.class);
     }
 
+    /** Signs a participant off or on, with its own token or an admin's. While it is signed off, new payments to it end with {@code AB08}. */
+    public CompletableFuture<Participant.Availability> setAvailability(String name, boolean available) {
+        return submitUpdate(
+                createLine("put_availability").put("name", name).put("available", available),
+                Participant.Availability.class);
+    }
+
     public CompletableFuture<Participant> setParticipantStatus(String name, Participant.Status status) {
         return updateParticipant(name, "status", status);
     }

@@ -37,14 +37,20 @@ class OpenApiCoverageTest {
 
     private static final Map<String, ApiOperation> OPERATIONS = OpenApiDocument.getOperationsById();
 
-    /** The transport, and the routes of the operator's tools and of monitoring. */
+    /** The transport, the message streams, and the routes of the operator's tools and of monitoring. */
     private static final Pattern PATHS_WITHOUT_METHOD =
-            Pattern.compile("/v1/batch|/v1/(backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
+            Pattern.compile("/v1/batch|/v1/(messages|backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
 
     private static final TimeRange RANGE = new TimeRange(Instant.EPOCH, Instant.EPOCH);
     private static final Account.Limits LIMITS = new Account.Limits(1L, 2L);
     private static final NewTransfer TRANSFER =
             new NewTransfer("key", 1, 2, 3, 4L, "reference", "EUR", Map.of("name", "value"), false);
+
+    private static final EndpointChanges PULL = EndpointChanges.NONE
+            .withDelivery(Participant.Delivery.PULL)
+            .withApprovesDebits(true)
+            .withApprovesCredits(true)
+            .withMaxStreams(2);
 
     /** By operationId, calls that together send every parameter and field. */
     private static final Map<String, List<Call>> CALLS = new TreeMap<>();
@@ -109,6 +115,7 @@ class OpenApiCoverageTest {
                 client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
                 client -> client.setAccountIdRanges("bank", List.of(new Participant.IdRange(1, 2))),
                 client -> client.putParticipant("bank", "url"),
+                client -> client.putEndpoints("bank", PULL),
                 client -> client.putEndpoints("bank", EndpointChanges.NONE.withCreditApprovalUrl("url")),
                 client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L)));
         addCalls(
@@ -116,9 +123,11 @@ class OpenApiCoverageTest {
                 client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
                 client -> client.setAccountIdRanges("bank", List.of(new Participant.IdRange(1, 2))),
                 client -> client.setApprovalUrl("bank", "url"),
+                client -> client.updateEndpoints("bank", PULL),
                 client -> client.setCreditApprovalUrl("bank", "url"),
                 client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
+        addCalls("putAvailability", client -> client.setAvailability("bank", false));
         addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));
         addCalls("searchKey", client -> client.withLocalReads().searchKey("key", "bank", "cursor"));

@@ -11,7 +11,10 @@ public interface MessageStreams {
         /** The node has no quorum, is unhealthy or stops. Another node can serve the stream. */
         NODE_UNAVAILABLE,
         /** A line has stayed unacknowledged for 10 s. */
-        NOT_ACKNOWLEDGED
+        NOT_ACKNOWLEDGED,
+
+        /** An acknowledgement named a sequence that the stream has not sent. */
+        INVALID_ACKNOWLEDGEMENT
     }
 
     /** Receives the calls of one stream in order, on a thread of the node. It must not block. */

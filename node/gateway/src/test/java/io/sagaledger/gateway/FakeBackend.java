@@ -109,6 +109,7 @@ class FakeBackend implements Backend {
     private volatile Settings tokenExcerpt = Settings.EMPTY;
     volatile Settings localSettings = INITIAL_SETTINGS;
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
+    final FakeMessageStreams messageStreams = new FakeMessageStreams();
     volatile boolean hasQuorum = true;
     volatile boolean caughtUp = true;
 
@@ -150,6 +151,11 @@ class FakeBackend implements Backend {
 
     static Settings createSettings(long version, Map<String, Principal> tokens) {
         return INITIAL_SETTINGS.withVersion(version).withTokens(tokens);
+    }
+
+    @Override
+    public MessageStreams getMessageStreams() {
+        return messageStreams;
     }
 
     @Override

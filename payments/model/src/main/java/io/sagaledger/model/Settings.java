@@ -77,9 +77,20 @@ public record Settings(
             long quotasVersion,
             List<String> previousSigningSecrets,
             @Nullable String creditApprovalUrl,
-            ParticipantControls controls) {
+            ParticipantControls controls,
+            Delivery delivery) {
         public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
-            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of(), null, ParticipantControls.NONE);
+            this(
+                    id,
+                    name,
+                    approvalUrl,
+                    signingSecret,
+                    Quotas.NONE,
+                    0,
+                    List.of(),
+                    null,
+                    ParticipantControls.NONE,
+                    Delivery.DEFAULT);
         }
 
         public Participant withSigningSecrets(String newSecret, List<String> previousSecrets) {
@@ -92,16 +103,43 @@ public record Settings(
                     quotasVersion,
                     previousSecrets,
                     creditApprovalUrl,
-                    controls);
+                    controls,
+                    delivery);
         }
 
         public Participant withCreditApprovalUrl(@Nullable String url) {
             return new Participant(
-                    id, name, approvalUrl, signingSecret, quotas, quotasVersion, previousSigningSecrets, url, controls);
+                    id,
+                    name,
+                    approvalUrl,
+                    signingSecret,
+                    quotas,
+                    quotasVersion,
+                    previousSigningSecrets,
+                    url,
+                    controls,
+                    delivery);
         }
 
-        /** Returns null if the participant is not asked in {@code role}. */
+        /** Returns whether the participant is asked in {@code role} and told the outcomes, by push or by pull. */
+        public boolean approvesRole(ApprovalRole role) {
+            return (role == ApprovalRole.PAYER ? delivery.pullsDebits() : delivery.pullsCredits())
+                    || findEndpointUrl(role) != null;
+        }
+
+        public boolean pullsMessages() {
+            return delivery.pull();
+        }
+
+        public int maxStreams() {
+            return delivery.maxStreams();
+        }
+
+        /** Returns null if nothing is posted to the participant in {@code role}. */
         public @Nullable String findEndpointUrl(ApprovalRole role) {
+            if (pullsMessages()) {
+                return null;
+            }
             return role == ApprovalRole.PAYER ? approvalUrl : creditApprovalUrl;
         }
 
@@ -115,7 +153,22 @@ public record Settings(
                     quotasVersion,
                     previousSigningSecrets,
                     creditApprovalUrl,
-                    newControls);
+                    newControls,
+                    delivery);
+        }
+
+        public Participant withDelivery(Delivery newDelivery) {
+            return new Participant(
+                    id,
+                    name,
+                    approvalUrl,
+                    signingSecret,
+                    quotas,
+                    quotasVersion,
+                    previousSigningSecrets,
+                    creditApprovalUrl,
+                    controls,
+                    newDelivery);
         }
 
         /** Returns every secret that signs a post, oldest first. */
@@ -143,7 +196,8 @@ public record Settings(
                     reader.readVarLong(),
                     List.of(),
                     null,
-                    ParticipantControls.NONE);
+                    ParticipantControls.NONE,
+                    Delivery.DEFAULT);
         }
 
         /** Omits the signing secret, and the URL, which can contain a credential. */

@@ -22,6 +22,8 @@ final class SettingsCodec {
     /** The participants' controls and the registered currencies. */
     private static final long HAS_ACCOUNT_RULES = HAS_OPERATOR_TOKENS << 3;
 
+    private static final long HAS_DELIVERIES = HAS_OPERATOR_TOKENS << 4;
+
     private SettingsCodec() {}
 
     static void writeSettings(Settings settings, ByteWriter writer) {
@@ -37,9 +39,11 @@ final class SettingsCodec {
         Map<String, String> creditApprovalUrls = collectValues(settings, Participant::creditApprovalUrl, null);
         Map<String, ParticipantControls> controls =
                 collectValues(settings, Participant::controls, ParticipantControls.NONE);
+        Map<String, Delivery> deliveries = collectValues(settings, Participant::delivery, Delivery.DEFAULT);
         boolean hasAccountRules =
                 !controls.isEmpty() || !settings.registeredCurrencies().isEmpty();
         writer.writeVarLong(settings.featureLevel()
+                | (deliveries.isEmpty() ? 0 : HAS_DELIVERIES)
                 | (hasAccountRules ? HAS_ACCOUNT_RULES : 0)
                 | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
                 | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
@@ -57,6 +61,9 @@ final class SettingsCodec {
         if (hasAccountRules) {
             writer.writeMap(controls, ParticipantControls::writeTo);
             writer.writeList(settings.registeredCurrencies(), SettingsCodec::writeString);
+        }
+        if (!deliveries.isEmpty()) {
+            writer.writeMap(deliveries, Delivery::writeTo);
         }
     }
 
@@ -85,6 +92,9 @@ final class SettingsCodec {
         if ((levelAndFlags & HAS_ACCOUNT_RULES) != 0) {
             settings = applyValues(settings, reader.readMap(ParticipantControls::readFrom), Participant::withControls)
                     .withRegisteredCurrencies(reader.readList(ByteReader::readString));
+        }
+        if ((levelAndFlags & HAS_DELIVERIES) != 0) {
+            settings = applyValues(settings, reader.readMap(Delivery::readFrom), Participant::withDelivery);
         }
         return settings.withFeatureLevel((int) levelAndFlags);
     }

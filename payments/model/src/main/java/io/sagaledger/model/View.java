@@ -10,6 +10,7 @@ public sealed interface View
                 View.RefundedTransfer,
                 View.Participant,
                 View.Participants,
+                View.Availability,
                 View.Operators,
                 View.AuditLogPage,
                 View.SigningSecret,
@@ -38,6 +39,8 @@ public sealed interface View
 
     /** One participant, with its signing secret. */
     record Participant(Settings.Participant participant) implements View {}
+
+    record Availability(String name, boolean available) implements View {}
 
     /** All participants, with the ids of their tokens. */
     record Participants(Settings settings) implements View {}

@@ -98,7 +98,7 @@ class ProtocolCodecTest {
         return switch (type.getTypeName()) {
             case "long", "java.lang.Long" -> random.nextLong() >>> random.nextInt(64);
             case "int", "java.lang.Integer" -> random.nextInt(100_000);
-            case "boolean" -> random.nextBoolean();
+            case "boolean", "java.lang.Boolean" -> random.nextBoolean();
             case "long[]" -> random.longs(3).toArray();
             case "java.lang.String" ->
                 random.nextBoolean()

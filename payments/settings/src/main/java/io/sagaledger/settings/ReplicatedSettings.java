@@ -47,6 +47,7 @@ public final class ReplicatedSettings {
     private final IntHashSet creditApprovingParticipantIds = new IntHashSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
     private final IntHashSet suspendedParticipantIds = new IntHashSet();
+    private final IntHashSet signedOffParticipantIds = new IntHashSet();
     private Settings settings = Settings.EMPTY;
 
     /** On the control shard, the version that each account shard has confirmed. */
@@ -87,6 +88,7 @@ public final class ReplicatedSettings {
                 : Problems.createTokenRevoked(principal);
     }
 
+    /** Returns whether the participant is asked in {@code role}, by push or by pull. */
     public boolean hasApprovalEndpoint(ApprovalRole role, int participantId) {
         return getApprovingIds(role).contains(participantId);
     }
@@ -101,6 +103,10 @@ public final class ReplicatedSettings {
 
     public boolean isSuspended(int participantId) {
         return suspendedParticipantIds.contains(participantId);
+    }
+
+    public boolean isSignedOff(int participantId) {
+        return signedOffParticipantIds.contains(participantId);
     }
 
     public Settings.FeeSchedule getFeeSchedule(String currency) {
@@ -199,6 +205,7 @@ public final class ReplicatedSettings {
         creditApprovingParticipantIds.clear();
         participantsWithQuotas.clear();
         suspendedParticipantIds.clear();
+        signedOffParticipantIds.clear();
         indexSettings(settings);
         hashSettings();
     }
@@ -251,22 +258,29 @@ public final class ReplicatedSettings {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
             for (ApprovalRole role : ApprovalRole.values()) {
-                if (participant.findEndpointUrl(role) == null) {
-                    getApprovingIds(role).remove(participant.id());
-                } else {
-                    getApprovingIds(role).add(participant.id());
-                }
+                setMembership(getApprovingIds(role), participant.id(), participant.approvesRole(role));
             }
-            if (participant.controls().status() == ParticipantStatus.SUSPENDED) {
-                suspendedParticipantIds.add(participant.id());
-            } else {
-                suspendedParticipantIds.remove(participant.id());
-            }
+            setMembership(
+                    suspendedParticipantIds,
+                    participant.id(),
+                    participant.controls().status() == ParticipantStatus.SUSPENDED);
+            setMembership(
+                    signedOffParticipantIds,
+                    participant.id(),
+                    !participant.delivery().available());
             if (participant.quotas().equals(Quotas.NONE)) {
                 participantsWithQuotas.remove(participant.id());
             } else {
                 participantsWithQuotas.put(participant.id(), participant);
             }
+        }
+    }
+
+    private static void setMembership(IntHashSet ids, int id, boolean member) {
+        if (member) {
+            ids.add(id);
+        } else {
+            ids.remove(id);
         }
     }
 

@@ -57,6 +57,34 @@ public final class ParticipantCommand {
         @Option(names = "--no-credit-approval", description = "Remove the credit approval URL.")
         private boolean noCreditApproval;
 
+        @Option(
+                names = "--delivery",
+                paramLabel = "MODE",
+                description = "push posts to its URLs; pull lets it read message streams.")
+        private Participant.@Nullable Delivery delivery;
+
+        @Option(
+                names = "--approves-debits",
+                arity = "0..1",
+                fallbackValue = "true",
+                paramLabel = "BOOLEAN",
+                description = "With pull, whether it approves its debits.")
+        private @Nullable Boolean approvesDebits;
+
+        @Option(
+                names = "--approves-credits",
+                arity = "0..1",
+                fallbackValue = "true",
+                paramLabel = "BOOLEAN",
+                description = "With pull, whether it approves its credits.")
+        private @Nullable Boolean approvesCredits;
+
+        @Option(
+                names = "--max-streams",
+                paramLabel = "COUNT",
+                description = "The most message streams that it may have open.")
+        private @Nullable Integer maxStreams;
+
         /** Throws if a URL is both set and removed. */
         EndpointChanges toChanges() {
             if (noApproval && url != null) {
@@ -68,13 +96,18 @@ public final class ParticipantCommand {
             }
             EndpointChanges changes =
                     noApproval || url != null ? EndpointChanges.NONE.withApprovalUrl(url) : EndpointChanges.NONE;
-            return noCreditApproval || creditUrl != null ? changes.withCreditApprovalUrl(creditUrl) : changes;
+            changes = noCreditApproval || creditUrl != null ? changes.withCreditApprovalUrl(creditUrl) : changes;
+            changes = delivery == null ? changes : changes.withDelivery(delivery);
+            changes = approvesDebits == null ? changes : changes.withApprovesDebits(approvesDebits);
+            changes = approvesCredits == null ? changes : changes.withApprovesCredits(approvesCredits);
+            return maxStreams == null ? changes : changes.withMaxStreams(maxStreams);
         }
     }
 
     @Command(
             name = "put",
-            description = "Create a participant, or replace its approval URLs. It keeps a URL that no option names.")
+            description =
+                    "Create a participant, or change how it is asked for approvals. It keeps what no option names.")
     int putParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
@@ -88,7 +121,7 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
-    @Command(name = "update", description = "Set or remove the approval URLs of a participant that exists.")
+    @Command(name = "update", description = "Change how a participant that exists is asked for approvals.")
     int updateParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
@@ -98,7 +131,8 @@ public final class ParticipantCommand {
         EndpointChanges changes = approval.toChanges();
         if (changes.isEmpty()) {
             throw new IllegalArgumentException(
-                    "one of --approval-url, --no-approval, --credit-approval-url and --no-credit-approval is required");
+                    "one of --approval-url, --no-approval, --credit-approval-url, --no-credit-approval, --delivery, "
+                            + "--approves-debits, --approves-credits and --max-streams is required");
         }
         return api.runOperation(
                 client -> key.applyTo(client).updateEndpoints(name, changes),
@@ -167,6 +201,37 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
+    @Command(name = "sign-off", description = "End new payments to a participant at once, with the code AB08.")
+    int signOff(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name, @Mixin KeyOption key)
+            throws IOException {
+        return setAvailability(api, name, key, false);
+    }
+
+    @Command(name = "sign-on", description = "Let a participant that has signed off receive payments again.")
+    int signOn(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name, @Mixin KeyOption key)
+            throws IOException {
+        return setAvailability(api, name, key, true);
+    }
+
+    private static int setAvailability(ApiInvocation api, String name, KeyOption key, boolean available)
+            throws IOException {
+        return api.runOperation(
+                client -> key.applyTo(client).setAvailability(name, available),
+                result -> result.name() + " is " + formatAvailability(result.available()),
+                _ -> true);
+    }
+
+    private static String formatAvailability(boolean available) {
+        return available ? "signed on" : "signed off";
+    }
+
+    private static String formatRoles(boolean approvesDebits, boolean approvesCredits) {
+        if (approvesDebits) {
+            return approvesCredits ? "debits,credits" : "debits";
+        }
+        return approvesCredits ? "credits" : "nothing";
+    }
+
     @Command(name = "set-id-ranges", description = "Replace the account ids that are reserved for a participant.")
     int setIdRanges(
             @Mixin ApiInvocation api,
@@ -226,12 +291,15 @@ public final class ParticipantCommand {
     }
 
     private static String formatParticipant(Participant participant) {
-        Table table = new Table("NAME", "APPROVAL URL", "SIGNING SECRET", "CREDIT APPROVAL URL");
+        Table table =
+                new Table("NAME", "APPROVAL URL", "SIGNING SECRET", "CREDIT APPROVAL URL", "DELIVERY", "APPROVES");
         table.addRow(
                 participant.name(),
                 participant.approvalUrl(),
                 participant.signingSecret(),
-                participant.creditApprovalUrl());
+                participant.creditApprovalUrl(),
+                participant.delivery(),
+                formatRoles(participant.approvesDebits(), participant.approvesCredits()));
         return table.formatRows();
     }
 
@@ -243,7 +311,16 @@ public final class ParticipantCommand {
 
     private static String formatSummaries(List<Participant.Summary> summaries) {
         Table table = new Table(
-                "NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS", "CREDIT APPROVAL URL", "STATUS", "ACCOUNT IDS");
+                "NAME",
+                "APPROVAL URL",
+                "TOKEN IDS",
+                "QUOTAS",
+                "CREDIT APPROVAL URL",
+                "STATUS",
+                "ACCOUNT IDS",
+                "DELIVERY",
+                "APPROVES",
+                "AVAILABILITY");
         summaries.forEach(summary -> table.addRow(
                 summary.name(),
                 summary.approvalUrl(),
@@ -251,7 +328,10 @@ public final class ParticipantCommand {
                 formatQuotas(summary.quotas()),
                 summary.creditApprovalUrl(),
                 summary.status(),
-                formatRanges(summary.accountIdRanges())));
+                formatRanges(summary.accountIdRanges()),
+                summary.delivery(),
+                formatRoles(summary.approvesDebits(), summary.approvesCredits()),
+                formatAvailability(summary.available())));
         return table.formatRows();
     }
 

@@ -53,7 +53,23 @@ final class Authenticator {
         Credential credential = findCredential(tokenHash);
         if (credential != null) {
             onSuccess.accept(credential);
-        } else if (exchange.getMemory().tryRetainBytes(0)) {
+        } else {
+            awaitSettings(exchange, tokenHash, onSuccess, onFailure);
+        }
+    }
+
+    /** Checks the token of an authenticated request again, after a confirmed settings read or its failure. */
+    void confirmToken(Exchange exchange, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
+        awaitSettings(
+                exchange,
+                Objects.requireNonNull(hashBearerToken(exchange.getHead().authorization())),
+                onSuccess,
+                onFailure);
+    }
+
+    private void awaitSettings(
+            Exchange exchange, String tokenHash, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
+        if (exchange.getMemory().tryRetainBytes(0)) {
             WaitingRequest request = new WaitingRequest(tokenHash, onSuccess, onFailure);
             Set<WaitingRequest> requests = waitingRequests;
             requests.add(request);

@@ -248,6 +248,12 @@ final class BatchStream implements ExchangeListener {
         if (revoked) {
             throw ApiException.of(Credential.INVALID_TOKEN);
         }
+        if (MessageAcknowledgements.matchesLine(fields)) {
+            Result result = MessageAcknowledgements.executeLine(context, credential.principal(), fields);
+            sendResult(lineCount++, result);
+            chargeUnusableLine(MessageAcknowledgements.CPU_NANOS);
+            return true;
+        }
         Operation operation = Operation.resolveBatchLine(fields);
         requiredBytes = ResultSize.estimateBytes(operation, fields, length, includeSteps);
         if (!reservation.hasRoom(requiredBytes)) {

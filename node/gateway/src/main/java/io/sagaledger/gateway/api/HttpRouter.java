@@ -53,6 +53,13 @@ public final class HttpRouter implements RequestHandler {
                 request -> BatchOpener.openBatch(context, request)));
         routes.add(Route.of(
                 "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(context, request)));
+        routes.add(Route.of(
+                "GET", "/v1/messages", Access.AUTHENTICATED, request -> MessageStream.openStream(context, request)));
+        routes.add(Route.of(
+                "POST",
+                "/v1/messages/acknowledgements",
+                Access.AUTHENTICATED,
+                request -> MessageAcknowledgements.serveRequest(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
     }
 

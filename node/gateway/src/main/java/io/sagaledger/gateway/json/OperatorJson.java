@@ -35,6 +35,7 @@ public final class OperatorJson {
             }
             case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
+            case View.Availability availability -> ParticipantJson.writeAvailability(json, availability);
             case View.Operators(OperatorTokens tokens) -> writeOperators(json, tokens);
             case View.AuditLogPage page -> AuditLogJson.writePage(json, page);
             case View.SigningSecret(Settings.Participant participant) -> writeSigningSecret(json, participant);
@@ -109,6 +110,7 @@ public final class OperatorJson {
         json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
         writeQuotas(json, participant.quotas());
         ParticipantJson.writeControls(json, participant.controls());
+        ParticipantJson.writeDelivery(json, participant);
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeEndObject();
     }
@@ -127,6 +129,7 @@ public final class OperatorJson {
             json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
             writeQuotas(json, participant.quotas());
             ParticipantJson.writeControls(json, participant.controls());
+            ParticipantJson.writeDelivery(json, participant);
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();
         }

@@ -2,10 +2,14 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.gateway.RequestUsage;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.IdRange;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.View;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
@@ -24,6 +28,21 @@ public final class ParticipantJson {
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    static void writeDelivery(JsonGenerator json, Settings.Participant participant) throws IOException {
+        json.writeStringField("delivery", Delivery.formatMode(participant.pullsMessages()));
+        json.writeBooleanField("approves_debits", participant.approvesRole(ApprovalRole.PAYER));
+        json.writeBooleanField("approves_credits", participant.approvesRole(ApprovalRole.PAYEE));
+        json.writeNumberField("max_streams", participant.maxStreams());
+        json.writeBooleanField("available", participant.delivery().available());
+    }
+
+    static void writeAvailability(JsonGenerator json, View.Availability availability) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("name", availability.name());
+        json.writeBooleanField("available", availability.available());
+        json.writeEndObject();
     }
 
     static void writePositions(JsonGenerator json, Response.Positions positions) throws IOException {

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 
 /** One route of an operation in {@link Operations}. */
 public record Operation(OperationSpec<?> spec, ApiRoute route) {
+    /** The only batch operation without a request to a shard. */
+    public static final String ACKNOWLEDGE_MESSAGES = "acknowledge_messages";
+
     public static final List<Operation> ALL = Operations.ALL.stream()
             .flatMap(spec -> spec.routes().stream().map(route -> new Operation(spec, route)))
             .toList();
@@ -35,7 +38,9 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
     public static Operation getByBatchName(String name) {
         Operation operation = BY_BATCH_NAME.get(name);
         if (operation == null) {
-            throw Fields.createViolation(Field.OP, "must be one of " + new TreeSet<>(BY_BATCH_NAME.keySet()));
+            var names = new TreeSet<>(BY_BATCH_NAME.keySet());
+            names.add(ACKNOWLEDGE_MESSAGES);
+            throw Fields.createViolation(Field.OP, "must be one of " + names);
         }
         return operation;
     }

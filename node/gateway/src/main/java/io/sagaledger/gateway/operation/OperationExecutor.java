@@ -18,6 +18,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.HashMap;
@@ -100,6 +101,9 @@ public final class OperationExecutor {
                 .getAccess()
                 .checkPrincipal(principal, operation.spec().workClass().isWrite(), gateway.settings());
         Execution execution = new Execution(client, exchange, principal, listener, index);
+        if (operation.hasType(PutAvailability.class)) {
+            execution.queue.acquireSettingsChange();
+        }
         execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {
             RouteCall call = operation.isFenced()

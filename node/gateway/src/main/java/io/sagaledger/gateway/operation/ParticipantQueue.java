@@ -40,6 +40,11 @@ public final class ParticipantQueue {
 
     private static final int MAX_EVENT_STREAM_COUNT = 32;
 
+    /** Every shard logs a change of the settings, and after a recovery the cluster makes only 16 per second. */
+    private static final long SETTINGS_CHANGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int SETTINGS_CHANGE_BURST_COUNT = 20;
+
     private final ApiException limitExceeded = ApiException.of(
             ErrorCode.OVERLOADED,
             "the caller exceeds this node's participant_operations_per_s, or its share of max_outstanding_operations");
@@ -74,6 +79,7 @@ public final class ParticipantQueue {
     private final AtomicLong pageCpuNanos = new AtomicLong();
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong unusableLinesEndNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong settingsChangesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
@@ -264,6 +270,18 @@ public final class ParticipantQueue {
         theoreticalArrivalNanos.updateAndGet(previousNanos -> Math.max(previousNanos, nowNanos) + nanosPerOperation);
         operationCount.incrementAndGet();
         node.addOutstandingOperations(1);
+    }
+
+    /** Counts a change of the settings, or throws a 429. The operator has no limit. */
+    void acquireSettingsChange() {
+        long nowNanos = node.getNanoTime();
+        if (!operator
+                && settingsChangesEndNanos.get()
+                        > nowNanos + (SETTINGS_CHANGE_BURST_COUNT - 1) * SETTINGS_CHANGE_INTERVAL_NANOS) {
+            throw ApiException.of(
+                    ErrorCode.OVERLOADED, "a participant may change its availability 20 times, and then once per 5 s");
+        }
+        settingsChangesEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + SETTINGS_CHANGE_INTERVAL_NANOS);
     }
 
     public void releaseOperation() {

@@ -1,5 +1,6 @@
 package io.sagaledger.gateway.operation;
 
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -46,9 +47,9 @@ final class PayeeLookup {
 
     private static int[] selectSenderIds(Collection<Settings.Participant> participants) {
         boolean approvesCredits =
-                participants.stream().anyMatch(participant -> participant.creditApprovalUrl() != null);
+                participants.stream().anyMatch(participant -> participant.approvesRole(ApprovalRole.PAYEE));
         return participants.stream()
-                .filter(participant -> approvesCredits && participant.approvalUrl() != null)
+                .filter(participant -> approvesCredits && participant.approvesRole(ApprovalRole.PAYER))
                 .mapToInt(Settings.Participant::id)
                 .toArray();
     }

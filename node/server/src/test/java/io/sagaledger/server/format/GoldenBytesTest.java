@@ -22,17 +22,20 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
@@ -75,6 +78,13 @@ class GoldenBytesTest {
                 Operations.ALL.stream().map(spec -> spec.type().asSubclass(Request.class)),
                 Request::writeTo,
                 Operations::readRequest);
+        golden.<Request>addValue(
+                "PutParticipant/pull",
+                SampleGenerator.MINIMAL
+                        .createSample(PutParticipant.class)
+                        .withDelivery(new Delivery.Change(true, false, null, 5)),
+                Request::writeTo,
+                Operations::readRequest);
         FencedWrite fenced = SampleGenerator.FULL.createSample(FencedWrite.class);
         golden.<Request>addValue(
                 "FencedWrite/waited",
@@ -110,6 +120,13 @@ class GoldenBytesTest {
                                 .createSample(Message.QuotaRequest.class)
                                 .id(),
                         1),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
+        var pullingBank = new Settings.Participant(1, "bank", null, "secret")
+                .withDelivery(new Delivery(true, false, true, 5, false));
+        golden.<Message>addValue(
+                "SettingsSnapshot/pull",
+                new Message.SettingsSnapshot(Settings.EMPTY.withParticipant(pullingBank)),
                 MessageCodec::writeMessage,
                 MessageCodec::readMessage);
         var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))

@@ -2,6 +2,7 @@ package io.sagaledger.server.format;
 
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
@@ -76,6 +77,10 @@ public enum SampleGenerator {
     private Object createValue(Type type, String path) {
         if (type instanceof ParameterizedType generic) {
             return createContainer(generic, path);
+        }
+        if (type.equals(Delivery.class) || type.equals(Delivery.Change.class)) {
+            // Release 0.4.0 has no such component, and the samples keep its bytes.
+            return type.equals(Delivery.class) ? Delivery.DEFAULT : Delivery.Change.NONE;
         }
         if (path.equals(".waitMillis")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.

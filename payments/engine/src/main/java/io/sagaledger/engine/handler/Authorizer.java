@@ -9,6 +9,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
@@ -32,6 +33,9 @@ final class Authorizer {
         Authorization authorization = request.getSpec().authorization();
         if (authorization == Authorization.OPERATOR && !principal.isOperator()) {
             return Problems.createOperatorRequired("operation=" + request.getSpec());
+        }
+        if (request instanceof PutAvailability change) {
+            return checkParticipant(state.settings.getSettings(), principal, change.name());
         }
         return authorization != Authorization.ANY_CALLER && request instanceof Request.ForAccount forAccount
                 ? checkAccountOwner(principal, forAccount)

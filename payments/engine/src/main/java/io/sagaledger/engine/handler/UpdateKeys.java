@@ -7,6 +7,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
@@ -64,6 +65,11 @@ final class UpdateKeys {
     }
 
     private static long getAccount(FencedWrite fenced) {
-        return fenced.write() instanceof Request.ForAccount write ? write.account() : 0;
+        return switch (fenced.write()) {
+            case Request.ForAccount write -> write.account();
+            // The control shard has no accounts, so this gives each participant its own scope.
+            case PutAvailability write -> Hashing.komihash5_0().hashCharsToLong(write.name()) >>> 1;
+            default -> 0;
+        };
     }
 }

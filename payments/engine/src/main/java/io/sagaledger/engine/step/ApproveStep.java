@@ -35,17 +35,24 @@ public final class ApproveStep implements EndpointAction, Compensation {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
+        if (role == ApprovalRole.PAYEE && context.settings().isSignedOff(saga.getPayeeParticipantId())) {
+            return declineAsOffline(saga);
+        }
         if (!hasEndpoint(saga, context)) {
             return StepResult.Progress.SKIPPED;
         }
         // The backlog of the payer's endpoint is checked before the saga starts, when the payee's participant is still
         // unknown.
         if (role == ApprovalRole.PAYEE && !context.hasPayeeNoticeCapacity().test(saga)) {
-            saga.setDecisionReasonCode(OFFLINE_PAYEE_REASON_CODE);
-            return new StepResult.Refused(Reason.PAYEE_DECLINED, false);
+            return declineAsOffline(saga);
         }
         saga.markApprovalRequested(role);
         return StepResult.Progress.WAITING;
+    }
+
+    private static StepResult declineAsOffline(Saga saga) {
+        saga.setDecisionReasonCode(OFFLINE_PAYEE_REASON_CODE);
+        return new StepResult.Refused(Reason.PAYEE_DECLINED, false);
     }
 
     @Override

@@ -32,7 +32,7 @@ public final class CreditStep implements RemoteAction {
     }
 
     /**
-     * Returns a step that credits only a payee whose participant has no credit approval URL. For any other it has no effect, and the saga
+     * Returns a step that credits only a payee whose participant is signed on and does not approve credits. For any other it has no effect, and the saga
      * continues at the step {@code payee_approve} of {@code approvalDefinition}. So only such a saga needs further commits.
      */
     static StepDefinition createConditionalStep(SagaDefinition approvalDefinition) {
@@ -60,7 +60,8 @@ public final class CreditStep implements RemoteAction {
         StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
         if (payee != null && reply.getRefusal() == null) {
             if (approvalRedirection != null
-                    && context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, reply.getPayeeParticipantId())) {
+                    && (context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, reply.getPayeeParticipantId())
+                            || context.settings().isSignedOff(reply.getPayeeParticipantId()))) {
                 return reply.markApprovalRequired();
             }
             if (!payee.hasBalanceCapacity(request.getAmount())

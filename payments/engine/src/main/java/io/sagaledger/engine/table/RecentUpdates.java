@@ -6,6 +6,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutRetention;
@@ -74,6 +75,7 @@ public final class RecentUpdates {
             case UpdateParticipant update -> findTarget(update.change());
             case RotateSigningSecret rotation -> "participant " + rotation.name();
             case RetireSigningSecrets retirement -> "participant " + retirement.name();
+            case PutAvailability put -> "availability " + put.name();
             case PutFee put -> "fee " + put.currency();
             case RegisterCurrency registration -> "currency " + registration.currency();
             case PutRetention _ -> "retention";

@@ -38,6 +38,7 @@ import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutProperty;
@@ -88,6 +89,7 @@ public final class Operations {
             SubmitVerdict.SPEC,
             PutParticipant.SPEC,
             UpdateParticipant.SPEC,
+            PutAvailability.SPEC,
             CreateToken.SPEC,
             RevokeToken.SPEC,
             CreateOperatorToken.SPEC,

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.audit;
 
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.OperatorAction;
@@ -22,6 +23,7 @@ import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutRetention;
@@ -97,6 +99,9 @@ public final class OperatorActions {
                 describeParticipant("release_holds", write.participant()).withNumber("shard", write.shard());
             case PutParticipant write -> describeChange("put_participant", write);
             case UpdateParticipant write -> describeChange("update_participant", write.change());
+            case PutAvailability write ->
+                describeParticipant("put_availability", write.name())
+                        .withText("available", Boolean.toString(write.available()));
             case RotateSigningSecret write -> describeParticipant("rotate_signing_secret", write.name());
             case RetireSigningSecrets write -> describeParticipant("retire_signing_secrets", write.name());
             case CreateToken write -> describeParticipant("create_token", write.participant());
@@ -166,10 +171,15 @@ public final class OperatorActions {
 
     private static OperatorAction describeChange(String name, PutParticipant write) {
         ParticipantStatus status = write.controls().status();
+        Delivery.Change delivery = write.delivery();
         Quotas quotas = Objects.requireNonNullElse(write.quotas().value(), Quotas.NONE);
         return describeParticipant(name, write.name())
                 .withText("approval_url", describePatch(write.approvalUrl()))
                 .withText("credit_approval_url", describePatch(write.creditApprovalUrl()))
+                .withText("delivery", delivery.pull() == null ? null : Delivery.formatMode(delivery.pull()))
+                .withText("approves_debits", Objects.toString(delivery.approvesDebits(), null))
+                .withText("approves_credits", Objects.toString(delivery.approvesCredits(), null))
+                .withNumberUnless("max_streams", Objects.requireNonNullElse(delivery.maxStreams(), 0), 0)
                 .withText("status", status == null ? null : status.getApiName())
                 .withText("account_id_ranges", Objects.toString(write.controls().idRanges(), null))
                 .withText("quotas", describePatch(write.quotas()))

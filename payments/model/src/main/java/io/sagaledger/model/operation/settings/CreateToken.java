@@ -38,7 +38,7 @@ public record CreateToken(String participant, String tokenHash) implements Reque
             Idempotency.NONE,
             CreateToken::readFields,
             List.of(new ApiRoute(
-                    null,
+                    "create_token",
                     "POST /v1/participants/{name}/tokens",
                     Field.toMask(Field.NAME),
                     Field.toMask(),

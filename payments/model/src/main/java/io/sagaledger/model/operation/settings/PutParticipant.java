@@ -2,6 +2,7 @@ package io.sagaledger.model.operation.settings;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdRange;
 import io.sagaledger.model.ParticipantControls;
@@ -39,7 +40,8 @@ public record PutParticipant(
         Patch<Quotas> quotas,
         String signingSecret,
         Patch<String> creditApprovalUrl,
-        ParticipantControls.Change controls)
+        ParticipantControls.Change controls,
+        Delivery.Change delivery)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
@@ -72,6 +74,20 @@ public record PutParticipant(
         this(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, ParticipantControls.Change.NONE);
     }
 
+    public PutParticipant(
+            String name,
+            Patch<String> approvalUrl,
+            Patch<Quotas> quotas,
+            String signingSecret,
+            Patch<String> creditApprovalUrl,
+            ParticipantControls.Change controls) {
+        this(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, controls, Delivery.Change.NONE);
+    }
+
+    public PutParticipant withDelivery(Delivery.Change change) {
+        return new PutParticipant(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, controls, change);
+    }
+
     static ApiRoute createRoute(String operation, String method, Function<PutParticipant, Request> requestFactory) {
         return new ApiRoute(
                 operation,
@@ -80,6 +96,10 @@ public record PutParticipant(
                 Field.toMask(
                         Field.APPROVAL_URL,
                         Field.CREDIT_APPROVAL_URL,
+                        Field.DELIVERY,
+                        Field.APPROVES_DEBITS,
+                        Field.APPROVES_CREDITS,
+                        Field.MAX_STREAMS,
                         Field.STATUS,
                         Field.ACCOUNT_ID_RANGES,
                         Field.QUOTAS,
@@ -102,7 +122,8 @@ public record PutParticipant(
                         parseQuotas(fields),
                         Tokens.generateSecret(),
                         creditApprovalUrl,
-                        ParticipantControls.Change.parseFields(fields))),
+                        ParticipantControls.Change.parseFields(fields),
+                        Delivery.Change.parseFields(fields))),
                 excerpt -> new View.Participant(excerpt.getParticipant(name)));
     }
 
@@ -135,12 +156,19 @@ public record PutParticipant(
 
     @Override
     public Request withoutGeneratedFields() {
-        return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl, controls);
+        return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl, controls, delivery);
     }
 
     @Override
     public int getMinFeatureLevel() {
+        if (hasLevel5Fields()) {
+            return FeatureLevel.LEVEL_5;
+        }
         return hasLevel3Fields() ? FeatureLevel.LEVEL_3 : SPEC.minFeatureLevel();
+    }
+
+    private boolean hasLevel5Fields() {
+        return !delivery.equals(Delivery.Change.NONE);
     }
 
     private boolean hasLevel3Fields() {
@@ -158,16 +186,24 @@ public record PutParticipant(
                                 .formatted(range, other));
             }
         }
-        return null;
+        return delivery.findConflict(getCurrent(settings), createChanged(settings));
     }
 
     @Override
     public Settings applyTo(Settings settings) {
-        Settings.Participant current = settings.participants()
+        return settings.withParticipant(createChanged(settings));
+    }
+
+    private Settings.Participant getCurrent(Settings settings) {
+        return settings.participants()
                 .getOrDefault(
                         name, new Settings.Participant(settings.selectParticipantId(name), name, null, signingSecret));
+    }
+
+    private Settings.Participant createChanged(Settings settings) {
+        Settings.Participant current = getCurrent(settings);
         Quotas newQuotas = Objects.requireNonNullElse(quotas.applyTo(current.quotas()), Quotas.NONE);
-        return settings.withParticipant(new Settings.Participant(
+        return new Settings.Participant(
                 current.id(),
                 name,
                 approvalUrl.applyTo(current.approvalUrl()),
@@ -176,7 +212,8 @@ public record PutParticipant(
                 newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version(),
                 current.previousSigningSecrets(),
                 creditApprovalUrl.applyTo(current.creditApprovalUrl()),
-                controls.applyTo(current.controls())));
+                controls.applyTo(current.controls()),
+                delivery.applyTo(current));
     }
 
     @Override
@@ -202,9 +239,12 @@ public record PutParticipant(
         quotas.writeTo(writer, Quotas::writeTo);
         writer.writeString(signingSecret);
         // Levels 1 and 2 end here.
-        if (hasLevel3Fields()) {
+        if (hasLevel3Fields() || hasLevel5Fields()) {
             creditApprovalUrl.writeTo(writer, (value, target) -> target.writeString(value));
             controls.writeTo(writer);
+        }
+        if (hasLevel5Fields()) {
+            delivery.writeTo(writer);
         }
     }
 
@@ -215,6 +255,7 @@ public record PutParticipant(
                 Patch.readFrom(reader, Quotas::readFrom),
                 reader.readString(),
                 reader.hasRemaining() ? Patch.readFrom(reader, ByteReader::readString) : Patch.ofAbsent(),
-                reader.hasRemaining() ? ParticipantControls.Change.readFrom(reader) : ParticipantControls.Change.NONE);
+                reader.hasRemaining() ? ParticipantControls.Change.readFrom(reader) : ParticipantControls.Change.NONE,
+                reader.hasRemaining() ? Delivery.Change.readFrom(reader) : Delivery.Change.NONE);
     }
 }
