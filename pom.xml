@@ -33,6 +33,8 @@
   </modules>
 
   <properties>
+    <!-- bin/test changes it for the static analysis. -->
+    <output.directory>target</output.directory>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -162,11 +164,16 @@
   </dependencies>
 
   <build>
+    <directory>${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.5.4</version>
         </plugin>
       </plugins>
     </pluginManagement>
@@ -189,7 +196,7 @@
         <configuration>
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
           </systemPropertyVariables>
         </configuration>
@@ -255,6 +262,21 @@
       <modules>
         <module>tools/generated-client-test</module>
       </modules>
+    </profile>
+    <!-- A job of bin/test needs its module's dependencies in the reactor, but tests only the module that has its log file. -->
+    <profile>
+      <id>dependency-of-test-job</id>
+      <activation>
+        <property>
+          <name>test.log</name>
+        </property>
+        <file>
+          <missing>${basedir}/target/${test.log}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
     </profile>
     <!-- Error Prone on all code and NullAway on main sources. Any warning fails the build. -->
     <profile>

@@ -132,6 +132,6 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Independent promise check](promise-check.md)
 - [Load generator](load-generator.md)
 - [The 30 s limit in `bench`](bench-deadlines.md)
-- [Tests that failed only on a slow host](test-suite.md)
+- [The test suite: its running time, and tests that failed only on a slow host](test-suite.md)
 - [Assumptions about the platform](assumptions.md)
 - [Design review](design-review.md)

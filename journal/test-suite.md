@@ -1,4 +1,34 @@
-# Tests that failed only on a slow host
+# The test suite
+
+## Running time
+
+`bin/test` took 24 minutes on 32 cores. One Maven reactor tests a module only after the tests of its dependencies, so the slow modules ran one after
+another, and all but `clients/cli` in one JVM.
+
+| Change | Own gain |
+|---|---|
+| One build, and then one Maven run per module | The total is the longest job instead of the sum along the dependencies. |
+| Error Prone as a job of its own, in `target/lint` | The tests start after 40 s instead of 247 s. Both were measured beside other builds. |
+| Three JVMs for each of the simulator, the engine, the storage and consensus; two for the server and the gateway | Not measured alone |
+| `HoldIndexTest` uses the production key hash | 127 s became 20 s; its 140,000 keys had four hashes. The other engine tests keep the colliding hash. |
+| `SimulationTest` runs four seeds at a time | Not measured alone. It checks the same seeds in the same order. |
+
+A job resolves the other modules through `jar:jar`, which leaves a current jar unchanged. `mvn install` would share a repository between checkouts, and the
+`compile` phase would regenerate sources while other jobs read them. Surefire 3.5.4 orders classes by duration only with the statistics of an earlier run, so only the
+jobs start longest first. `InProcessCluster` used to probe random ports inside the ranges of `dev up`; it now holds a range of its own.
+
+The first version had eight JVMs in `clients/cli`, whose nodes alone took over 20 cores. It ran beside other builds and clusters, at a load of up to 180 on 32 cores, and its
+last test job ended after 568 s. Three tests failed, so the number is six again, as before.
+
+| Test | Failure | Cause |
+|---|---|---|
+| `TutorialTest` | Its script took over 4 minutes. | Not traced |
+| `BackupRepairTest.uploadsABaseIfNoLogObjectOfAShardIsReadable` | No new base within 200 s | Not traced |
+| `StaleUpdateTest.refusesUpdatesThatWereInSocketsOrTheAcceptQueueDuringAPause` | A batch line got 200 instead of 503. | Not traced. The test does not wait until its client has written that line before the pause ends. |
+
+The longest classes of that run were `DistributionIT` (439 s), `ForcedRecoveryScenarioTest` (325), `BackupRepairTest` (291), `BenchProcessTest` (272) and `PaymentRulesTest` (270).
+
+## Tests that failed only on a slow host
 
 | Test | Host | Cause | Change |
 |---|---|---|---|

@@ -19,6 +19,7 @@ import io.sagaledger.storage.file.MappedWitness;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -42,12 +43,17 @@ final class InProcessCluster implements AutoCloseable {
     private static final int SHARDS_PER_NODE = 5;
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final int PORT_RANGE_SIZE = 40;
+
     private final Path directory;
     private final int nodeCount;
     private final Map<Integer, Node> nodes = new HashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final JsonNode clusterFile;
     private final HttpClient client;
+
+    /** Listens on the port before those of the nodes, so that no other JVM takes them while a node is stopped. */
+    private final ServerSocket portRangeMarker = reservePortRange();
 
     InProcessCluster(Path directory) throws Exception {
         this(directory, 1);
@@ -66,7 +72,7 @@ final class InProcessCluster implements AutoCloseable {
                         nodesPerSite,
                         nodesPerSite * SHARDS_PER_NODE,
                         2,
-                        findBasePort(2 * nodeCount),
+                        portRangeMarker.getLocalPort() + 1,
                         List.of("127.0.0.1"),
                         true,
                         null),
@@ -200,6 +206,7 @@ final class InProcessCluster implements AutoCloseable {
     public void close() throws IOException {
         client.shutdownNow();
         closeAllNodes();
+        portRangeMarker.close();
         for (int node = 0; node < nodeCount; node++) {
             NodeConfig config = getConfig(node);
             Files.deleteIfExists(MappedWitness.getPath(
@@ -208,13 +215,22 @@ final class InProcessCluster implements AutoCloseable {
         assertThat(fatalErrors).isEmpty();
     }
 
-    /** Searches below the ephemeral range, where outbound connections cannot take a stopped node's port. */
-    private static int findBasePort(int portCount) {
-        return new Random()
-                .ints(20_000, 30_000)
-                .filter(base -> IntStream.range(base, base + portCount).allMatch(InProcessCluster::isPortFree))
-                .findFirst()
-                .orElseThrow();
+    /** Searches below the ranges of {@code dev up --base-port 0} and the ephemeral ports. */
+    private static ServerSocket reservePortRange() throws IOException {
+        for (int attempt = 0; attempt < 1_000; attempt++) {
+            int firstPort = 10_000 + PORT_RANGE_SIZE * new Random().nextInt(2_000 / PORT_RANGE_SIZE);
+            try {
+                ServerSocket marker = new ServerSocket(firstPort, 1, InetAddress.getLoopbackAddress());
+                if (IntStream.range(firstPort + 1, firstPort + PORT_RANGE_SIZE)
+                        .allMatch(InProcessCluster::isPortFree)) {
+                    return marker;
+                }
+                marker.close();
+            } catch (BindException _) {
+                // Another cluster has this range.
+            }
+        }
+        throw new IOException("no range of %d free ports from 10000 to 11999".formatted(PORT_RANGE_SIZE));
     }
 
     private static boolean isPortFree(int port) {

@@ -4,6 +4,7 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class HoldIndexTest {
     private static final int HOLD_COUNT = 140_000;
 
-    private final TestCluster cluster = new TestCluster(Integer.MAX_VALUE);
+    private final TestCluster cluster = new TestCluster(Integer.MAX_VALUE, KeyHasher.createSeeded(0));
 
     @Test
     void boundsEachReadOfAListAndSkipsTheHoldsOfOtherParticipants() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.RecordBlock;
+import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
@@ -59,8 +60,8 @@ final class TestCluster {
     private static final long TICK_MILLIS = 50;
 
     private final long[] leadMillisByShard = new long[SHARDING.getGroupCount()];
-    private final List<TestReplica> owners = createReplicas(true);
-    private final List<TestReplica> followers = createReplicas(false);
+    private final List<TestReplica> owners;
+    private final List<TestReplica> followers;
     private final int entriesPerRestart;
     private long timeMillis = Duration.ofDays(20_000).toMillis();
     private long epoch = 1;
@@ -72,10 +73,16 @@ final class TestCluster {
     }
 
     TestCluster(int entriesPerRestart) {
-        this(entriesPerRestart, FeatureLevel.LATEST);
+        this(entriesPerRestart, TestReplica.COLLIDING_HASHER);
     }
 
-    private TestCluster(int entriesPerRestart, int level) {
+    TestCluster(int entriesPerRestart, KeyHasher keyHasher) {
+        this(entriesPerRestart, FeatureLevel.LATEST, keyHasher);
+    }
+
+    private TestCluster(int entriesPerRestart, int level, KeyHasher keyHasher) {
+        owners = createReplicas(true, keyHasher);
+        followers = createReplicas(false, keyHasher);
         this.entriesPerRestart = entriesPerRestart;
         if (level > FeatureLevel.LEVEL_1) {
             activateLevel(level);
@@ -87,7 +94,7 @@ final class TestCluster {
     }
 
     static TestCluster createAtLevel(int level) {
-        return new TestCluster(1, level);
+        return new TestCluster(1, level, TestReplica.COLLIDING_HASHER);
     }
 
     void activateLevel(int level) {
@@ -423,9 +430,9 @@ final class TestCluster {
                 machine.getKeyCutoffMillis());
     }
 
-    private static List<TestReplica> createReplicas(boolean owner) {
+    private static List<TestReplica> createReplicas(boolean owner, KeyHasher keyHasher) {
         return IntStream.range(0, SHARDING.getGroupCount())
-                .mapToObj(shard -> new TestReplica(new SagaConfig(shard, SHARDING, 0), owner))
+                .mapToObj(shard -> new TestReplica(new SagaConfig(shard, SHARDING, 0), owner, keyHasher))
                 .toList();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.ApprovalTask;
@@ -19,8 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** A state machine with its history and recorded outputs. Its key hash has four values, so most keys collide. */
+/** A state machine with its history and recorded outputs. */
 final class TestReplica {
+    /** Has four values, so most keys collide, and a lookup takes time in proportion to the number of keys. */
+    static final KeyHasher COLLIDING_HASHER = (_, key) -> key.hashCode() & 3;
+
     record SentMessage(int destination, byte[] bytes) {}
 
     final MemoryHistory history = new MemoryHistory();
@@ -34,11 +38,17 @@ final class TestReplica {
 
     private final SagaConfig config;
     private final boolean owner;
+    private final KeyHasher keyHasher;
     private final Map<Long, List<Waiter>> waitersByKey = new HashMap<>();
 
     private record Waiter(ApplyResult.Pending pending, CompletableFuture<Response> response) {}
 
     TestReplica(SagaConfig config, boolean owner) {
+        this(config, owner, COLLIDING_HASHER);
+    }
+
+    TestReplica(SagaConfig config, boolean owner, KeyHasher keyHasher) {
+        this.keyHasher = keyHasher;
         this.config = config;
         this.owner = owner;
         machine = new PaymentMachine(createState(), history);
@@ -118,6 +128,6 @@ final class TestReplica {
     }
 
     private MachineState createState() {
-        return new MachineState(config, this::handleEffect, (_, key) -> key.hashCode() & 3);
+        return new MachineState(config, this::handleEffect, keyHasher);
     }
 }

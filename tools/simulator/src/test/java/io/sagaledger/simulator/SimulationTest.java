@@ -10,6 +10,10 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,14 +27,26 @@ class SimulationTest {
     /** Any change of timing gives each seed another run, so a rare event can need more than the minimum. */
     private static final int MAX_SEED_COUNT = 200;
 
+    /** At most four simulations share the heap of the test JVM. */
+    private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
     @Test
-    void fixedSeedsPassAndCoverEveryKindOfEvent() {
+    void fixedSeedsPassAndCoverEveryKindOfEvent() throws Exception {
         // A snapshot transfer fails in only 2% of the seeds, so RecoveryScenarioTest scripts one.
         Set<TraceEvent> uncovered = EnumSet.complementOf(EnumSet.of(TraceEvent.SNAPSHOT_FAILED));
-        for (int seed = 1; seed <= (uncovered.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT); seed++) {
-            SimulationResult result = Simulation.runSeed(seed, null);
-            assertThat(result.failure()).as("failure of seed=%d", seed).isNull();
-            uncovered.removeAll(result.counts().keySet());
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+        try {
+            List<Future<SimulationResult>> results = IntStream.rangeClosed(1, MAX_SEED_COUNT)
+                    .mapToObj(seed -> executor.submit(() -> Simulation.runSeed(seed, null)))
+                    .toList();
+            for (int seed = 1; seed <= (uncovered.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT); seed++) {
+                SimulationResult result = results.get(seed - 1).get();
+                assertThat(result.failure()).as("failure of seed=%d", seed).isNull();
+                uncovered.removeAll(result.counts().keySet());
+            }
+        } finally {
+            executor.shutdownNow();
+            executor.close();
         }
 
         assertThat(uncovered).isEmpty();
