@@ -20,7 +20,7 @@ import java.util.stream.*;
 import java.util.zip.*;
 
 /**
- * Writes level3-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.3.0; see
+ * Writes level4-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.4.0; see
  * docs/compatibility.md for the command.
  */
 final class ClusterFixtureGenerator {
@@ -233,6 +233,9 @@ final class ClusterFixtureGenerator {
         api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/suspended", null, "{'account_id_ranges':[{'from':50,'to':59}]}"));
         tokens.put("suspended", createToken("suspended").get("token").asText());
         tokens.put("viewer", api.fetchJson(createWrite(OPERATOR, "POST", "/v1/operators/auditor/tokens", null, "{'role':'viewer'}")).get("token").asText());
+        JsonNode revokedAdmin = api.fetchJson(createWrite(OPERATOR, "POST", "/v1/operators/former/tokens", null, "{'role':'admin'}"));
+        tokens.put("revoked-admin", revokedAdmin.get("token").asText());
+        api.fetchJson(createWrite(OPERATOR, "DELETE", "/v1/operators/former/tokens/" + revokedAdmin.get("id").asText(), null, ""));
     }
 
     private JsonNode createToken(String participant) throws Exception {
@@ -522,7 +525,7 @@ final class ClusterFixtureGenerator {
             }
         }
         Stream.of("/v1/currencies", "/v1/participants", "/v1/fees", "/v1/retention", "/v1/holds?account=31", "/v1/audit?deep=true").forEach(path -> requests.add(createGet(OPERATOR, path)));
-        Stream.of("revoked", "beta", "viewer").forEach(caller -> requests.add(createGet(caller, "/v1/accounts/1")));
+        Stream.of("revoked", "revoked-admin", "beta", "viewer").forEach(caller -> requests.add(createGet(caller, "/v1/accounts/1")));
         List<Exchange> exchanges = new ArrayList<>();
         for (ApiRequest request : requests) {
             ApiResponse response = api.sendUntilDefinite(request);
@@ -558,6 +561,7 @@ final class ClusterFixtureGenerator {
                 }
             }
             logs.add(log.toString());
+            checkCondition(Files.exists(node.dataDirectory().resolve("operator-tokens")), node.id() + " has not stored the operator tokens");
             System.out.printf("%s has checkpoints=%s and %d of the concurrent keys in its WAL%n", node.id(), checkpoints,
                     concurrentRequests.stream().filter(request -> log.indexOf(request.key()) >= 0).count());
             checkCondition(checkpoints.isEmpty() == node.site().compareTo("s4") >= 0, "only s1 to s3 must have checkpoints");

@@ -21,7 +21,7 @@ final class FixtureCoverage {
         List<String> required = new ArrayList<>(List.of("partial capture", "completed leg", "refund total from history", "shrunk tables",
                 "snapshot with PAYER CANCEL_NOTICE", "snapshot with PAYEE CANCEL_NOTICE", "snapshot with PAYEE CREDIT_NOTICE",
                 "snapshot after resumption with loss=true", "snapshot after resumption with loss=false",
-                "message after suspension",
+                "message after suspension", "snapshot with awaited peer", "update that has waited", "overtaken update",
                 "snapshot with debitMissing=true", "snapshot with debitMissing=false", "reused credit", "problem QUOTA_EXCEEDED",
                 "no room for open sagas", "no room for accounts", "no room for history", "no room for recent refunds"));
         Arrays.stream(Reason.values()).forEach(reason -> required.add("reason " + reason));

@@ -1,5 +1,11 @@
 package io.sagaledger.engine.replay;
 
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.group.RetryLeg;
+import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.TransferId;
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
 import java.util.ArrayList;
@@ -81,10 +87,14 @@ final class RandomCommands {
     }
 
     void submitRandomCommand() {
-        int choice = random.nextInt(155);
+        int choice = random.nextInt(175);
         long account = selectAccount();
         RecordedShard shard = cluster.shards.get(SHARDING.getShard(account));
-        if (choice >= 143) {
+        if (choice >= 173) {
+            submitOvertakenUpdate(account);
+        } else if (choice >= 163) {
+            retryGroup();
+        } else if (choice >= 143) {
             createGroup();
         } else if (choice >= 130) {
             submitVerdict();
@@ -198,6 +208,40 @@ final class RandomCommands {
     private void submitFenced(Principal principal, Request.Fenceable write) {
         long deadlineMillis = cluster.timeMillis + (random.nextInt(10) == 0 ? 0 : FencedWrite.TIMEOUT_MILLIS);
         cluster.submitWrite(principal, random.nextInt(3) == 0 ? write : new FencedWrite(write, deadlineMillis, random.nextBoolean() ? createKey() : null));
+    }
+
+    /** The second update reached its node first, and waited there. */
+    private void submitOvertakenUpdate(long account) {
+        for (long waitMillis : List.of(0L, 2_000L)) {
+            var update = new UpdateAccount(account, waitMillis == 0 ? AccountStatus.OPEN : AccountStatus.FROZEN, null, UpdateAccount.ANY_VERSION);
+            cluster.submitWrite(Principal.OPERATOR, new FencedWrite(update, cluster.timeMillis + FencedWrite.TIMEOUT_MILLIS, null, waitMillis));
+        }
+    }
+
+    /** Repeats a creation as the gateway does: it also retries each leg of an ended group that has no record. */
+    private void retryGroup() {
+        RecordedCluster.Submission submission = cluster.groupsToRetry.poll();
+        if (submission == null) {
+            return;
+        }
+        var request = (CreateTransferGroup) submission.write();
+        cluster.submitWrite(submission.principal(), request);
+        if (executeRead(new FindTransfer(request.account(), request.key(), true)) instanceof Response.Transfer firstLeg
+                && firstLeg.attributes().group() != null
+                && executeRead(new GetTransferGroup(firstLeg.attributes().group().groupId(), false, true)) instanceof Response.GroupStatus status
+                && status.state().isTerminal()) {
+            for (int index = 0; index < status.legIds().size(); index++) {
+                TransferId id = status.legIds().get(index);
+                if (id != null && !(executeRead(new GetTransfer(id, true, false)) instanceof Response.Transfer)) {
+                    cluster.submitWrite(submission.principal(), new RetryLeg(id, request.legs().get(index),
+                            new GroupMembership(status.id(), index, request.hashLegs()), request.key(), request.reference(), request.metadata()));
+                }
+            }
+        }
+    }
+
+    private Response executeRead(Request read) {
+        return cluster.shards.get(read.getShard(SHARDING)).executeRead(read);
     }
 
     private void createGroup() {

@@ -1,5 +1,7 @@
 package io.sagaledger.engine.replay;
 
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import java.util.stream.LongStream;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -24,6 +26,8 @@ final class RecordedCluster {
     record Submission(Principal principal, Request write) {}
 
     final List<Submission> lostSubmissions = new ArrayList<>();
+    /** The groups that preceded a recovery, and can have lost a leg. */
+    final ArrayDeque<Submission> groupsToRetry = new ArrayDeque<>();
     final List<RecordedShard> shards = new ArrayList<>();
     final Map<TransferId, Response.Transfer> transfers = new LinkedHashMap<>();
     final Map<Long, Response.Account> accounts = new HashMap<>();
@@ -31,6 +35,8 @@ final class RecordedCluster {
     final Map<Long, Submission> submissions = new HashMap<>();
     final ArrayDeque<Submission> resubmissions = new ArrayDeque<>();
     long timeMillis = 1_790_000_000_000L;
+    /** How far the clock of shard 1 is ahead. */
+    long leadMillis;
     long requestCount;
     long cutNumber;
 
@@ -75,7 +81,11 @@ final class RecordedCluster {
         lost.appliedRequestIds.stream().map(submissions::get)
                 .filter(submission -> submission.write() instanceof Request.KeyedWrite && random.nextInt(3) > 0)
                 .forEach(lostSubmissions::add);
-        shard.startTerm(Math.max(lost.term + 20_000, timeMillis));
+        LongStream.range(Math.max(1, requestCount - 120), requestCount).mapToObj(submissions::get)
+                .filter(submission -> submission != null && submission.write() instanceof CreateTransferGroup)
+                .forEach(groupsToRetry::add);
+        // Only a forced recovery, whose term is in the upper half of a block of 128, loses entries.
+        shard.startTerm(Math.ceilDiv(Math.max(lost.term + 20_000, timeMillis), 128) * 128 + (lostEntryCount > 0 ? 64 : 0));
         return shard;
     }
 }

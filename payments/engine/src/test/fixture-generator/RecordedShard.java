@@ -1,5 +1,6 @@
 package io.sagaledger.engine.replay;
 
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
 import io.sagaledger.replica.log.EntryDecoder;
@@ -183,7 +184,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
 
     private void applyPayload(byte[] payload) {
         // The shards' clocks differ, so a credit can have an earlier time than its hold.
-        applyEntry(new LogEntry(term, state.getPosition().index() + 1, cluster.timeMillis + 35L * index, leaderSite, payload));
+        applyEntry(new LogEntry(term, state.getPosition().index() + 1, cluster.timeMillis + 35L * index + (index == 1 ? cluster.leadMillis : 0), leaderSite, payload));
     }
 
     void applyEntry(LogEntry entry) {
@@ -206,6 +207,9 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         List<Object> fields = new ArrayList<>(List.of("snapshot", getNextOffset()));
         state.takeSnapshot().writeChunks(chunk -> fields.add(formatBytes(chunk.toByteArray())));
         writeLine(fields.toArray());
+        if (cluster.shards.stream().anyMatch(peer -> machine.getChannelReconciler().isAwaited(peer.index))) {
+            coverage.add("snapshot with awaited peer");
+        }
         cluster.transfers.values().stream()
                 .filter(transfer -> transfer.id().shard() == index && !transfer.state().isTerminal())
                 .map(Response.Transfer::state)
@@ -249,6 +253,9 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     @Override
     public void onWriteApplied(long requestId, MachineRequest write, ApplyResult result) {
         coverage.add("write " + ((Request) write).getSpec());
+        if (write instanceof FencedWrite fenced && fenced.waitMillis() > 0) {
+            coverage.add("update that has waited");
+        }
         if (result != null) {
             appliedRequestIds.add(requestId);
         }
@@ -272,6 +279,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
             case Response.GroupStatus group -> coverage.add("reason " + group.reason());
             case Response.Problem problem when problem.code() == ErrorCode.CAPACITY_EXCEEDED ->
                 coverage.add(problem.detail().replaceAll(".*(no room for) more (.*) of this participant.*", "$1 $2"));
+            case Response.Problem problem when problem.detail().contains("later update") -> coverage.add("overtaken update");
             case Response.Problem problem -> coverage.add("problem " + problem.code());
             default -> {}
         }

@@ -40,7 +40,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes level3-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.3.0; see
+ * Writes level4-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.4.0; see
  * docs/compatibility.md for the command and the line format.
  */
 final class ReplayFixtureGenerator {
@@ -58,17 +58,18 @@ final class ReplayFixtureGenerator {
         commands = new RandomCommands(cluster, random);
     }
 
-    /** The arguments are the paths of level1-replay.zip, of level2-replay.zip and of the output, and the seed of the first run. */
+    /** The arguments are the paths of the archives of levels 1 to 3 and of the output, and the seeds of the two runs. */
     public static void main(String[] arguments) throws IOException {
         Map<String, Integer> coverage = new TreeMap<>();
-        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[2])))) {
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[3])))) {
             output.setLevel(Deflater.BEST_COMPRESSION);
             List<String> runNames = List.of("upgraded", "recovered");
             for (String runName : runNames) {
-                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(Long.parseLong(arguments[3]) + runNames.indexOf(runName));
+                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(Long.parseLong(arguments[4 + runNames.indexOf(runName)]));
                 if (runName.equals("upgraded")) {
                     generator.applyReleasedLogs(Path.of(arguments[0]), "/");
                     generator.applyReleasedLogs(Path.of(arguments[1]), "/upgraded");
+                    generator.applyReleasedLogs(Path.of(arguments[2]), "/upgraded");
                 }
                 generator.runWorkload(runName.equals("recovered"));
                 generator.writeTranscripts(runName, output);
@@ -98,20 +99,20 @@ final class ReplayFixtureGenerator {
             }
         }
         // Keys contain requestCount, and must differ from those of the earlier levels.
-        cluster.requestCount = 200_000;
-        // Release 0.3.0 can write a checkpoint before the activation.
+        cluster.requestCount = 300_000;
+        // Release 0.4.0 can write a checkpoint before the activation.
         cluster.shards.forEach(RecordedShard::writeSnapshot);
     }
 
     private void runWorkload(boolean withRecoveries) {
         for (RecordedShard shard : cluster.shards) {
             shard.startTerm(shard.term + 1);
-            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_3);
+            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_4);
             shard.commitEntry(false);
             shard.writeSnapshot();
         }
         cluster.submitWrite(Principal.OPERATOR, new AdoptRetention(48));
-        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_3));
+        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_4));
         for (String name : PARTICIPANTS) {
             commands.putParticipant(name, name.equals("gamma") || name.equals("delta"));
             cluster.submitWrite(Principal.OPERATOR, new CreateToken(name, commands.createTokenHash()));
@@ -129,9 +130,14 @@ final class ReplayFixtureGenerator {
                 cluster.accounts.put(account, stored);
             }
         }
+        if (withRecoveries) {
+            List.of("lost-branch-1", "lost-branch-2").forEach(this::loseBranchOfCommittedGroup);
+        }
         for (int step = 1; step <= STEP_COUNT; step++) {
             // Crosses UTC days for the daily limits, and once the refund window and the life of its counters.
             cluster.timeMillis += step == STEP_COUNT * 3 / 4 ? 93 * DAY_MILLIS : step % 500 == 0 ? DAY_MILLIS : random.nextInt(40);
+            // The jump at step 1,000 ends the lead, so that no shard's log time decreases.
+            cluster.leadMillis = step >= 800 && step < 1_000 ? 45_000 : 0;
             for (int count = random.nextInt(4); count > 0; count--) {
                 commands.submitRandomCommand();
             }
@@ -149,10 +155,42 @@ final class ReplayFixtureGenerator {
                 runBurstOfHolds();
                 failGroupOnFullShard();
             }
-            shard.reconcileChannels();
+            // Late findings let timers and aborts be deferred.
+            if (random.nextInt(step / 200 % 2 == 0 ? 1 : 15) == 0) {
+                shard.reconcileChannels();
+            }
             shard.commitEntry(false);
         }
         cluster.shards.forEach(RecordedShard::writeSnapshot);
+    }
+
+    /** The second payer's shard loses its branch after the coordinator has committed the group. */
+    private void loseBranchOfCommittedGroup(String key) {
+        long firstPayer = 800;
+        long secondPayer = LongStream.iterate(801, id -> id + 1).filter(id -> SHARDING.getShard(id) != SHARDING.getShard(firstPayer)).findFirst().orElseThrow();
+        LongStream.of(firstPayer, secondPayer).forEach(id -> cluster.submitWrite(Principal.OPERATOR, new CreateAccount(id, "EUR", null, 1_000, Limits.NONE)));
+        runRounds(8);
+        RecordedShard coordinator = cluster.shards.get(SHARDING.getShard(firstPayer));
+        RecordedShard branch = cluster.shards.get(SHARDING.getShard(secondPayer));
+        int keptEntryCount = branch.log.size();
+        List<GroupLeg> legs = List.of(new GroupLeg(0, firstPayer, secondPayer, 1, "EUR", 0), new GroupLeg(1, secondPayer, firstPayer, 1, "EUR", 0));
+        cluster.submitWrite(Principal.OPERATOR, new CreateTransferGroup(key, legs, 10_000, null, Metadata.EMPTY));
+        int decisionCount = coordinator.eventCounts.getOrDefault("Decision", 0);
+        while (coordinator.eventCounts.getOrDefault("Decision", 0) == decisionCount) {
+            branch.commitEntry(true);
+            coordinator.commitEntry(true);
+        }
+        cluster.recoverShard(branch, branch.log.size() - keptEntryCount);
+        runRounds(12);
+    }
+
+    private void runRounds(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            for (RecordedShard shard : cluster.shards) {
+                shard.reconcileChannels();
+                shard.commitEntry(true);
+            }
+        }
     }
 
     /** Leaves enough free rows and texts for the saga tables to shrink, which changes the order in which slots are reused. */

@@ -2,13 +2,11 @@ package io.sagaledger.cli.compatibility;
 
 import static io.sagaledger.cli.compatibility.ApiRequest.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.LocalCluster;
-import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Follows the runbook's upgrade with the nodes, the Java client and the commands of each release. {@code bin/test-upgrade} runs it. */
+/** Follows docs/upgrade.md with the nodes, the Java client and the commands of each release. {@code bin/test-upgrade} runs it. */
 @Timeout(400)
 @EnabledIfSystemProperty(named = "releases.directory", matches = ".+")
 class ReleasedBinariesTest {
@@ -55,56 +53,43 @@ class ReleasedBinariesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.2.0,", "0.2.0,s1", "0.1.0,", "0.1.0,s1"})
+    @CsvSource({"0.4.0,", "0.4.0,s1", "0.3.0,", "0.3.0,s1", "0.2.0,", "0.2.0,s1", "0.1.0,", "0.1.0,s1"})
     void upgradesUnderLoadAndServesReleasedClients(String version, String absentSite) throws Exception {
         runUnderLoad(version, holdId -> {
             upgradeSites(absentSite);
-            awaitLevel(FeatureLevel.OLDEST_WRITTEN);
+            awaitLevel(FeatureLevel.LATEST);
             checkReleasedCommands(holdId);
             cluster.startNodes();
-            finalizeUpgrade();
         });
     }
 
+    /** An operator follows the node-by-node procedure of the previous release, and then tries to roll that node back. */
     @Test
-    @Timeout(900)
-    void upgradesNodeByNodeAndRollsBackUntilFinalization() throws Exception {
-        runUnderLoad("0.3.0", holdId -> {
-            for (String site : List.of("s1", "s2", "s3")) {
-                upgradeSite(site);
-            }
-            checkReleasedCommands(holdId);
-            runReleasedCommand("transfer-group create --key mixed --leg 1001:1002:7 --leg 1002:1001:7");
-            assertThatThrownBy(() -> runCurrentCommand("finalize-upgrade"))
-                    .hasMessageContaining("whose highest level is 3");
-
-            // With the other old site stopped, only this release can send the snapshots.
-            runReleasedCommand("dev fault --directory cluster stop s4 s5");
-            cluster.getFaults().wipeNodes(List.of("s4"));
-            startReleasedSite("s4");
-            upgradeSite("s4");
-            upgradeSite("s5");
-            awaitLevel(FeatureLevel.LEVEL_3);
-            runReleasedCommand("backup --output unfinalized-backup");
-            runReleasedCommand(
-                    "restore --rehearsal --backup unfinalized-backup --directory restored --nodes-per-site 1");
-
-            for (String site : SITES) {
-                runReleasedCommand("dev fault --directory cluster stop " + site);
-                startReleasedSite(site);
-            }
-            runReleasedCommand("audit --deep");
-            for (String site : SITES) {
-                upgradeSite(site);
-            }
-            finalizeUpgrade();
-
+    void tellsTheOperatorToStopAllNodesAndRefusesARollback() throws Exception {
+        runUnderLoad("0.4.0", holdId -> {
+            runReleasedCommand("dev fault --directory cluster stop s1");
+            cluster.getFaults().restartNodes(List.of("s1"));
+            awaitLogText("s1n1", "the dialer runs release 0.4.0 or earlier");
+            awaitLogText("s2n1", "stop all nodes, and start them with the new release");
             runReleasedCommand("dev fault --directory cluster stop s1");
             assertThat(startReleasedCommand("node --config cluster/sagaledger.yaml --id s1n1")
                             .waitFor())
                     .isEqualTo(78);
-            upgradeSite("s1");
+
+            runReleasedCommand("dev fault --directory cluster stop s2 s3 s4 s5");
+            cluster.stopProcesses();
+            cluster.startNodes();
+
+            awaitLevel(FeatureLevel.LATEST);
+            checkReleasedCommands(holdId);
+            runReleasedCommand("transfer-group create --key upgraded --leg 1001:1002:7 --leg 1002:1001:7");
         });
+    }
+
+    private void awaitLogText(String nodeId, String expectedText) {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThat(cluster.getLogFile(nodeId)).content().contains(expectedText));
     }
 
     private void runUnderLoad(String version, Procedure procedure) throws Exception {
@@ -165,36 +150,6 @@ class ReleasedBinariesTest {
         runReleasedCommand("dev fault --directory cluster stop " + String.join(" ", sites));
         cluster.stopProcesses();
         cluster.startNodes(sites);
-    }
-
-    private void upgradeSite(String site) throws Exception {
-        runReleasedCommand("dev fault --directory cluster stop " + site);
-        cluster.getFaults().restartNodes(List.of(site));
-        awaitCaughtUp(site, Release.CURRENT.version());
-    }
-
-    private void startReleasedSite(String site) throws Exception {
-        runReleasedCommand("dev fault --directory cluster restart " + site);
-        awaitCaughtUp(site, releaseDirectory.getFileName() + "+");
-    }
-
-    private void awaitCaughtUp(String site, String versionPrefix) throws Exception {
-        ApiClient api = createClient(site);
-        await().atMost(Duration.ofMinutes(1))
-                .ignoreExceptionsInstanceOf(IOException.class)
-                .until(() -> api.sendOnce(ApiRequest.createGet(OPERATOR, "/readyz?caught_up=true"))
-                                .status()
-                        == 200);
-        assertThat(api.fetchJson("/v1/status").get("version").asText()).startsWith(versionPrefix);
-    }
-
-    private void finalizeUpgrade() throws Exception {
-        runCurrentCommand("finalize-upgrade");
-        awaitLevel(FeatureLevel.LATEST);
-    }
-
-    private void runCurrentCommand(String clusterSubcommand) throws Exception {
-        cluster.runCommand(List.of("cluster", clusterSubcommand, "--cluster=" + cluster.getDirectory()));
     }
 
     private void awaitLevel(int level) throws IOException {

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Applies the logs that the releases committed. Replicas upgrade at different log positions, so an entry of a released level must give the
@@ -25,7 +25,13 @@ class ReplayTest {
                         List.of("level1-replay.zip:/", "level2-replay.zip:/upgraded"),
                         List.of("level2-replay.zip:/recovered"),
                         List.of("level1-replay.zip:/", "level2-replay.zip:/upgraded", "level3-replay.zip:/upgraded"),
-                        List.of("level3-replay.zip:/recovered"))
+                        List.of("level3-replay.zip:/recovered"),
+                        List.of(
+                                "level1-replay.zip:/",
+                                "level2-replay.zip:/upgraded",
+                                "level3-replay.zip:/upgraded",
+                                "level4-replay.zip:/upgraded"),
+                        List.of("level4-replay.zip:/recovered"))
                 .flatMap(parts -> IntStream.range(0, GROUP_COUNT).mapToObj(shard -> Arguments.of(parts, shard)));
     }
 
@@ -61,11 +67,11 @@ class ReplayTest {
                         .toList());
     }
 
-    /** Before the finalization, a node of the previous release loads the checkpoints that this one writes. */
+    /** A checkpoint of a replayed level has no version of its own, so it must keep the released layout. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void writesSnapshotsOfLevel3WithReleasedBytes(int shard) throws IOException {
-        Transcript transcript = Transcript.readFrom(List.of("level3-replay.zip:/recovered"), shard);
+    @CsvSource({"3, 0", "3, 1", "3, 2", "3, 3", "4, 0", "4, 1", "4, 2", "4, 3"})
+    void writesSnapshotsWithReleasedBytes(int level, int shard) throws IOException {
+        Transcript transcript = Transcript.readFrom(List.of("level%d-replay.zip:/recovered".formatted(level)), shard);
         ReplayedShard replayed = new ReplayedShard(transcript);
         int appliedCount = 0;
 
