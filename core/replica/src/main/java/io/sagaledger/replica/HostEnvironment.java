@@ -29,6 +29,9 @@ public interface HostEnvironment {
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
             Consumer<EndpointBatch.Failure> onFailure);
 
+    /** Reports, for timing only, that the owner of {@code shard} keeps commands for a later entry. */
+    default void onEntryDeferred(int shard) {}
+
     /** Reports settings that a local replica has applied. Versions from different replicas can repeat or decrease. */
     void onSettings(MachineSettings settings);
 }

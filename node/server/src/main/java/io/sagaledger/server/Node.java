@@ -120,6 +120,9 @@ public final class Node implements AutoCloseable {
         context.threads.startThreads();
         NodeStorage storage = replicas.openStorage();
         FrameDispatcher frames = new FrameDispatcher(
+                context.node,
+                context.transport,
+                context.hops,
                 context.threads,
                 storage,
                 monitoring.latencies,

@@ -99,6 +99,7 @@ final class NodeApi {
                 context.logClock,
                 monitoring.health,
                 context.metrics,
+                threads.phases,
                 monitoring.requestWindow,
                 Stream.of(
                                 ConsoleRoutes.createRoutes(monitoring.latencies, monitoring.incidents),

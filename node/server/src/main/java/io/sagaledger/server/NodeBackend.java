@@ -12,6 +12,8 @@ import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.MetricRegistry;
+import io.sagaledger.server.timing.Phase;
+import io.sagaledger.server.timing.PhaseTimes;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
@@ -29,6 +31,7 @@ final class NodeBackend implements Backend {
     private final LogClock logClock;
     private final HealthMonitor health;
     private final MetricRegistry metrics;
+    private final PhaseTimes phases;
     private final RequestWindow requestWindow;
     private final List<ExtraRoute> extraRoutes;
 
@@ -39,6 +42,7 @@ final class NodeBackend implements Backend {
             LogClock logClock,
             HealthMonitor health,
             MetricRegistry metrics,
+            PhaseTimes phases,
             RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
@@ -48,13 +52,14 @@ final class NodeBackend implements Backend {
         this.logClock = logClock;
         this.health = health;
         this.metrics = metrics;
+        this.phases = phases;
         this.requestWindow = requestWindow;
         this.extraRoutes = extraRoutes;
     }
 
     @Override
     public RequestChannel openChannel(Executor eventLoop) {
-        return requests.openChannel(eventLoop);
+        return requests.openChannel(phases.timeQueue(Phase.RESPONSE, eventLoop));
     }
 
     @Override

@@ -18,6 +18,8 @@ import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.metrics.PeerMetrics;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.timing.EntryTimer;
+import io.sagaledger.server.timing.HopTimer;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.upgrade.NodeDescriptions;
@@ -43,6 +45,8 @@ final class NodeContext {
     final NodeResources resources;
     final NodeArchivePorts archivePorts;
     final NodeThreads threads;
+    final EntryTimer entries;
+    final HopTimer hops;
     final PeerTransport transport;
     final Membership membership;
     final NodeDescriptions descriptions;
@@ -68,6 +72,14 @@ final class NodeContext {
         resources = new NodeResources(config, topology);
         archivePorts = new NodeArchivePorts(config, resources.memory);
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
+        entries = new EntryTimer(
+                threads.phases,
+                NodeIds.getSite(node),
+                topology.sharding().getGroupCount(),
+                System::nanoTime,
+                logClock::getTimeMillis,
+                shard -> threads.workers.get(topology.getWorker(shard)).getCycleStartNanos());
+        hops = new HopTimer(threads.phases, NodeIds.getSite(node), System::nanoTime);
         transport = new PeerTransport(createTransportConfig(), threads.getPeerEventLoop());
         membership = new Membership(config, transport);
         descriptions = new NodeDescriptions(node, featureLevel, membership, transport);

@@ -16,6 +16,7 @@ import io.sagaledger.server.metrics.LoadMetrics;
 import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.server.metrics.ReplicaMetrics;
+import io.sagaledger.server.metrics.TimingMetrics;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.usage.ParticipantMetrics;
@@ -92,6 +93,8 @@ final class NodeMonitoring {
         HealthMetrics.registerAudit(metrics, audit);
         LoadMetrics.registerApprovals(metrics, context.approvals);
         LoadMetrics.registerCycleInterval(metrics, threads::getBatchIntervalNanos);
+        TimingMetrics.registerPhases(metrics, threads.phases, context.hops);
+        TimingMetrics.registerThreads(metrics, threads.times);
         LoadMetrics.registerAdmission(metrics, context.admission);
         LoadMetrics.registerCapacity(metrics, context.resources.capacity);
         PersistenceMetrics.registerStorage(metrics, storage::getMetrics);

@@ -120,7 +120,8 @@ final class NodeReplicas {
                         context.createSender(Lane.CONSENSUS),
                         context.createSender(Lane.HEARTBEAT),
                         storage.getWal(),
-                        new QueuedConsensusListener(context.topology, threads.workers, context.logClock)));
+                        new QueuedConsensusListener(
+                                context.topology, threads.workers, context.logClock, context.entries)));
 
         NodePlacement placement = new NodePlacement(
                 config.dataDirectory(),
@@ -227,11 +228,10 @@ final class NodeReplicas {
 
     private void startWorkers(FrameDispatcher frames) {
         WorkerEnvironment.Outputs outputs = new WorkerEnvironment.Outputs(
-                node,
-                new QueuedConsensusCommands(threads.consensus),
+                new QueuedConsensusCommands(threads.consensus, context.entries),
                 resources.capacity,
-                context.transport,
                 frames,
+                context.entries,
                 context.approvals,
                 this::onSettings);
         Tuning tuning = config.tuning();
@@ -256,7 +256,7 @@ final class NodeReplicas {
                                     Retention.createDefault(config.retentionHours()),
                                     resources.scratchSpace,
                                     resources.pageCopier),
-                            new WorkerEnvironment(worker, outputs)),
+                            new WorkerEnvironment(index, worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();
                         context.admission.recordWorkerLoad(

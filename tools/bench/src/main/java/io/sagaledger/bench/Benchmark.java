@@ -218,6 +218,7 @@ final class Benchmark {
                 ratesBeforePreload,
                 stages.finishStage(),
                 load.rates(),
+                load.timeTables(),
                 load.timeline());
     }
 

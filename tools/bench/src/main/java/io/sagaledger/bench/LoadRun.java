@@ -22,6 +22,7 @@ import io.sagaledger.bench.report.FloodReport;
 import io.sagaledger.bench.report.LoadReport;
 import io.sagaledger.bench.report.Measurements;
 import io.sagaledger.bench.report.TimelinePoint;
+import io.sagaledger.bench.timing.TimeTableRecorder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class LoadRun {
     private final RunClock clock;
     private final Scenario.Run run;
     private final ResumptionTracker resumptions;
+    private final TimeTableRecorder timeTables;
     private final double targetP99Millis;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
@@ -78,6 +80,8 @@ final class LoadRun {
                 .toList();
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));
         resumptions = new ResumptionTracker(clock);
+        timeTables =
+                new TimeTableRecorder(environment.admin(), environment.cluster().getNodes(), phases);
     }
 
     LoadReport runLoad(Scenario.Driver driver, List<Fault> faults, ResourceMonitor resources)
@@ -97,6 +101,7 @@ final class LoadRun {
             do {
                 RunClock.sleepUntil(clock.getStartOfSecond(++elapsedSeconds));
                 resources.recordSample();
+                timeTables.recordSample(elapsedSeconds);
                 printProgress(elapsedSeconds - PROGRESS_DELAY_SECONDS, status);
             } while (!faultRunner.isFinished()
                     || !lastActiveSecond.isDone()
@@ -120,6 +125,7 @@ final class LoadRun {
                 measurements.createFaultReport(
                         faults, run.takeovers().getTakeovers(), resumptions.getResumptions(), refusedMillisBySite),
                 measurements.createTimeline(),
+                timeTables.buildTables(),
                 flood == null
                         ? null
                         : createFloodReport(flood, measurements.seconds().size()));

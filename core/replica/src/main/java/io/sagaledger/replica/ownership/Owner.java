@@ -296,7 +296,11 @@ final class Owner implements CallOwner {
             long intervalNanos = Math.max(1, context.getConfig().entryIntervalNanos());
             nextProposalNanos = (Math.floorDiv(context.getNowNanos(), intervalNanos) + 1) * intervalNanos;
         }
-        return hasWork() ? nextProposalNanos : Long.MAX_VALUE;
+        if (!hasWork()) {
+            return Long.MAX_VALUE;
+        }
+        context.getEnvironment().onEntryDeferred(ports.replica().getShard());
+        return nextProposalNanos;
     }
 
     private boolean hasWork() {

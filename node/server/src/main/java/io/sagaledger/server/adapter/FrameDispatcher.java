@@ -6,11 +6,13 @@ import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.timing.HopTimer;
 import io.sagaledger.server.usage.RequestReporter;
 import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.transport.FrameReceiver;
 import io.sagaledger.transport.Lane;
+import io.sagaledger.transport.PeerTransport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +23,9 @@ import java.util.function.Consumer;
 public final class FrameDispatcher implements FrameReceiver {
     private static final int FRAME_OVERHEAD_BYTES = 64;
 
+    private final int node;
+    private final PeerTransport transport;
+    private final HopTimer hops;
     private final NodeThreads threads;
     private final NodeStorage storage;
     private final LatencyCollector latencies;
@@ -34,6 +39,9 @@ public final class FrameDispatcher implements FrameReceiver {
     private final LongAdder droppedFrameCount = new LongAdder();
 
     public FrameDispatcher(
+            int node,
+            PeerTransport transport,
+            HopTimer hops,
             NodeThreads threads,
             NodeStorage storage,
             LatencyCollector latencies,
@@ -41,6 +49,9 @@ public final class FrameDispatcher implements FrameReceiver {
             RequestWindow requestWindow,
             OperatorTokenExchange operatorTokens) {
         this.operatorTokens = operatorTokens;
+        this.node = node;
+        this.transport = transport;
+        this.hops = hops;
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;
@@ -52,10 +63,15 @@ public final class FrameDispatcher implements FrameReceiver {
     public void onFrame(int sourceNode, Lane lane, int worker, byte[] payload) {
         switch (lane) {
             case CONSENSUS, HEARTBEAT ->
-                queueFrame(threads.consensus, payload, node -> node.onFrame(sourceNode, payload));
+                queueFrame(threads.consensus, payload, consensus -> consensus.onFrame(sourceNode, payload));
             case SHARD -> {
                 if (worker == NodePlacement.GOSSIP_WORKER) {
                     queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));
+                } else if (worker >= HopTimer.FIRST_PROBE_ADDRESS) {
+                    queueFrame(
+                            threads.workers.get(worker - HopTimer.FIRST_PROBE_ADDRESS),
+                            payload,
+                            _ -> hops.onFrame(sourceNode, payload, this::sendShardFrame));
                 } else {
                     queueFrame(threads.workers.get(worker), payload, host -> host.onFrame(sourceNode, payload));
                 }
@@ -65,7 +81,8 @@ public final class FrameDispatcher implements FrameReceiver {
                 if (worker == RequestReporter.REPORT_WORKER) {
                     requestWindow.queueReport(payload);
                 } else if (worker == LogLeadReporter.REPORT_WORKER) {
-                    queueFrame(threads.consensus, payload, node -> LogLeadReporter.applyReport(node, payload));
+                    queueFrame(
+                            threads.consensus, payload, consensus -> LogLeadReporter.applyReport(consensus, payload));
                 } else if (worker == OperatorTokenExchange.EXCHANGE_WORKER) {
                     operatorTokens.onFrame(sourceNode, payload);
                 } else {
@@ -73,6 +90,20 @@ public final class FrameDispatcher implements FrameReceiver {
                 }
             }
             case STORAGE -> storage.onFrame(sourceNode, payload);
+        }
+    }
+
+    /** Sends a frame of {@code sourceWorker} to {@code worker} of {@code destination}, which may be this node. */
+    void sendWorkerFrame(int sourceWorker, int destination, int worker, byte[] frame) {
+        sendShardFrame(destination, worker, frame);
+        hops.sampleFrame(sourceWorker, destination, worker, this::sendShardFrame);
+    }
+
+    private void sendShardFrame(int destination, int address, byte[] frame) {
+        if (destination == node) {
+            onFrame(node, Lane.SHARD, address, frame);
+        } else {
+            transport.sendFrame(destination, Lane.SHARD, address, frame);
         }
     }
 
@@ -98,13 +129,11 @@ public final class FrameDispatcher implements FrameReceiver {
         }
         int sizeBytes = payload.length + FRAME_OVERHEAD_BYTES;
         queuedBytes.addAndGet(sizeBytes);
-        actor.offerTask(
+        actor.postFrame(
                 state -> {
                     queuedBytes.addAndGet(-sizeBytes);
                     handler.accept(state);
                 },
-                sizeBytes,
-                Long.MAX_VALUE);
-        actor.wakeThread();
+                sizeBytes);
     }
 }

@@ -3,11 +3,13 @@ package io.sagaledger.server.adapter;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.server.timing.EntryTimer;
 
 /** Carries the commands of shard workers to the consensus thread. */
-public record QueuedConsensusCommands(Mailbox<ConsensusNode> mailbox) implements ConsensusCommands {
+public record QueuedConsensusCommands(Mailbox<ConsensusNode> mailbox, EntryTimer entries) implements ConsensusCommands {
     @Override
     public void proposeEntry(int group, long term, byte[] payload) {
+        entries.recordProposal(group, payload);
         mailbox.postTask(consensus -> consensus.proposeEntry(group, term, payload));
     }
 

@@ -6,6 +6,7 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.server.timing.EntryTimer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -13,10 +14,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class QueuedConsensusListener implements ConsensusListener {
     private final Topology topology;
     private final LogClock logClock;
+    private final EntryTimer entries;
     private final List<? extends Mailbox<ShardHost>> workers;
     private final AtomicReferenceArray<GroupStatus> latestStatuses;
 
-    public QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers, LogClock logClock) {
+    public QueuedConsensusListener(
+            Topology topology, List<? extends Mailbox<ShardHost>> workers, LogClock logClock, EntryTimer entries) {
+        this.entries = entries;
         this.topology = topology;
         this.logClock = logClock;
         this.workers = workers;
@@ -25,7 +29,16 @@ public final class QueuedConsensusListener implements ConsensusListener {
 
     @Override
     public void onCommitted(int group, LogEntry entry) {
-        getWorker(group).postTask(host -> host.onCommitted(group, entry));
+        if (!entries.recordCommit(group, entry)) {
+            getWorker(group).postTask(host -> host.onCommitted(group, entry));
+            return;
+        }
+        long commitNanos = System.nanoTime();
+        getWorker(group).postTask(host -> {
+            long applyStartNanos = System.nanoTime();
+            host.onCommitted(group, entry);
+            entries.recordApply(commitNanos, applyStartNanos);
+        });
     }
 
     @Override

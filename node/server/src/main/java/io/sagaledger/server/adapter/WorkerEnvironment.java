@@ -11,21 +11,19 @@ import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.approval.EndpointUnavailableException;
 import io.sagaledger.server.thread.Mailbox;
-import io.sagaledger.transport.FrameReceiver;
-import io.sagaledger.transport.Lane;
-import io.sagaledger.transport.PeerTransport;
+import io.sagaledger.server.timing.EntryTimer;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** Connects one shard worker to the node's clock, threads and sockets. */
-public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) implements PaymentEnvironment {
-    /** The destinations that all workers of {@code node} share. */
+public record WorkerEnvironment(int workerIndex, Mailbox<ShardHost> mailbox, Outputs outputs)
+        implements PaymentEnvironment {
+    /** The destinations that all workers of a node share. */
     public record Outputs(
-            int node,
             ConsensusCommands consensus,
             NodeCapacity capacity,
-            PeerTransport transport,
-            FrameReceiver localReceiver,
+            FrameDispatcher frames,
+            EntryTimer entries,
             ApprovalPoster approvals,
             Consumer<Settings> onSettings) {}
 
@@ -46,11 +44,12 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
 
     @Override
     public void sendFrame(int node, int worker, byte[] frame) {
-        if (node == outputs.node()) {
-            outputs.localReceiver().onFrame(node, Lane.SHARD, worker, frame);
-        } else {
-            outputs.transport().sendFrame(node, Lane.SHARD, worker, frame);
-        }
+        outputs.frames().sendWorkerFrame(workerIndex, node, worker, frame);
+    }
+
+    @Override
+    public void onEntryDeferred(int shard) {
+        outputs.entries().recordDeferral(shard);
     }
 
     @Override

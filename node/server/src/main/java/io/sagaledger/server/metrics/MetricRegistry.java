@@ -6,8 +6,10 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -45,6 +47,15 @@ public final class MetricRegistry {
                             .value(value.doubleValue())
                             .build()));
             return gauge.build();
+        });
+    }
+
+    void addHistogram(String name, String help, Supplier<List<HistogramSnapshot.HistogramDataPointSnapshot>> values) {
+        registry.register(() -> {
+            HistogramSnapshot.Builder histogram =
+                    HistogramSnapshot.builder().name(PREFIX + name).help(help);
+            values.get().forEach(histogram::dataPoint);
+            return histogram.build();
         });
     }
 

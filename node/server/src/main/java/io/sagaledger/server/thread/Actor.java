@@ -42,10 +42,21 @@ public final class Actor<T> implements Mailbox<T> {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean awaitingInput = new AtomicBoolean();
     private final ReentrantLock cycleLock = new ReentrantLock();
+    private final LongConsumer requestWaitRecorder;
     private volatile Runnable wakeAction = () -> {};
     private volatile @Nullable Component<T> component;
     private volatile long deadlineNanos = Long.MAX_VALUE;
     private volatile boolean backlogged;
+    private long cycleStartNanos;
+
+    public Actor() {
+        this(_ -> {});
+    }
+
+    /** {@code requestWaitRecorder} gets the time that each task of {@link #offerTask} has waited. */
+    Actor(LongConsumer requestWaitRecorder) {
+        this.requestWaitRecorder = requestWaitRecorder;
+    }
 
     /** Hands over {@code state}. The first cycle begins with the tasks posted so far. */
     public void start(T state, Flusher<T> flusher) {
@@ -81,13 +92,30 @@ public final class Actor<T> implements Mailbox<T> {
         wakeThread();
     }
 
-    /** Queues input from outside the node, unless {@code limitBytes} of it are queued. Follow it with {@link #wakeThread}. */
+    /** Queues a peer's frame, whose caller limits the queued bytes. */
+    public void postFrame(Consumer<T> task, int sizeBytes) {
+        queuedBytes.addAndGet(sizeBytes);
+        queue.add(new Task<>(task, sizeBytes, System.nanoTime()));
+        wakeThread();
+    }
+
+    /** Queues clients' requests, unless {@code limitBytes} of input are queued. Follow it with {@link #wakeThread}. */
     public boolean offerTask(Consumer<T> task, int sizeBytes, long limitBytes) {
         if (queuedBytes.get() >= limitBytes) {
             return false;
         }
         queuedBytes.addAndGet(sizeBytes);
-        return queue.add(new Task<>(task, sizeBytes, System.nanoTime()));
+        long postedNanos = System.nanoTime();
+        Consumer<T> timedTask = state -> {
+            requestWaitRecorder.accept(System.nanoTime() - postedNanos);
+            task.accept(state);
+        };
+        return queue.add(new Task<>(timedTask, sizeBytes, postedNanos));
+    }
+
+    /** Returns when the current cycle started. Only its tasks and its flusher may call this. */
+    public long getCycleStartNanos() {
+        return cycleStartNanos;
     }
 
     public void wakeThread() {
@@ -119,7 +147,8 @@ public final class Actor<T> implements Mailbox<T> {
             if (current == null) {
                 return false;
             }
-            long queueDelayNanos = runTasks(current.state(), System.nanoTime() + MAX_BURST_NANOS);
+            cycleStartNanos = System.nanoTime();
+            long queueDelayNanos = runTasks(current.state(), cycleStartNanos + MAX_BURST_NANOS);
             backlogged = queueDelayNanos > 0;
             afterTasks.accept(current.state());
             if (flushes) {

@@ -5,6 +5,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.server.timing.Phase;
+import io.sagaledger.server.timing.PhaseTimes;
+import io.sagaledger.server.timing.ThreadKind;
+import io.sagaledger.server.timing.ThreadTimes;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +29,8 @@ public final class NodeThreads {
     private static final long STOP_TIMEOUT_SECONDS = 5;
     private static final Duration USAGE_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
+    public final PhaseTimes phases = new PhaseTimes();
+    public final ThreadTimes times = new ThreadTimes(Path.of("/proc"), System::nanoTime);
     public final Actor<ConsensusNode> consensus;
     public final List<Actor<ShardHost>> workers;
     public final Actor<PlacementAgent> placement;
@@ -43,7 +50,10 @@ public final class NodeThreads {
         this.onFatalError = onFatalError;
         policy = new CyclePolicy(batchIntervalNanos, workerCount);
         consensus = new Actor<>();
-        workers = Stream.generate(Actor<ShardHost>::new).limit(workerCount).toList();
+        workers = Stream.generate(
+                        () -> new Actor<ShardHost>(nanos -> phases.recordDuration(Phase.GATEWAY_TO_WORKER, nanos)))
+                .limit(workerCount)
+                .toList();
         cycles = new CycleScheduler<>(policy, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
         placement = new Actor<>();
         placementThread = new ActorThread(placement, createThreadFactory("placement"), () -> 0, () -> false);
@@ -124,6 +134,7 @@ public final class NodeThreads {
 
     /** Storage bounds the number of queued tasks. Discarding them during shutdown is equivalent to a crash. */
     private ExecutorService createPool(String name, int threadCount) {
+        ThreadKind kind = ThreadKind.fromThreadName(name);
         return new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -131,7 +142,12 @@ public final class NodeThreads {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 createThreadFactory(name),
-                new ThreadPoolExecutor.DiscardPolicy());
+                new ThreadPoolExecutor.DiscardPolicy()) {
+            @Override
+            public void execute(Runnable task) {
+                super.execute(times.timeFileTask(kind, task));
+            }
+        };
     }
 
     private ThreadFactory createThreadFactory(String name) {

@@ -11,6 +11,7 @@ import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -110,6 +111,13 @@ public final class OperatorApi implements AutoCloseable {
         return callAnyNode("GET", "/v1/events?cursor=now&follow=false", null)
                 .path("cursor")
                 .asText();
+    }
+
+    /** Returns the node's metrics in the Prometheus text format. */
+    public String readMetrics(Node node) throws IOException, InterruptedException {
+        return new String(
+                admin.requestBytes(node.url(), new AdminRequest("GET", "/metrics", SETUP_TIMEOUT)),
+                StandardCharsets.UTF_8);
     }
 
     /** Returns null if the node does not answer. */

@@ -1,5 +1,6 @@
 package io.sagaledger.bench.report;
 
+import io.sagaledger.bench.timing.TimeTable;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ public record LoadReport(
         List<RateReport> rates,
         FaultReport faults,
         List<TimelinePoint> timeline,
+        List<TimeTable> timeTables,
         @Nullable FloodReport flood) {
     /** Returns the highest rate that met the p99 target, or the first rate if none did. */
     public RateReport selectHeadlineRate() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.FinalCheck;
+import io.sagaledger.bench.timing.TimeTable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public record Report(
         List<RateReport> ratesBeforePreload,
         Map<String, Double> stageSeconds,
         List<RateReport> rates,
+        List<TimeTable> timeTables,
         List<TimelinePoint> timeline) {
 
     @JsonProperty("verdict")

@@ -4,6 +4,7 @@ import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.Takeover;
 import io.sagaledger.bench.metrics.LatencySummary;
+import io.sagaledger.bench.timing.TimeTablePrinter;
 import java.io.PrintWriter;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,12 @@ public final class SummaryPrinter {
         if (report.preload() != null) {
             printPreload(report.preload());
         }
-        report.rates().forEach(rate -> printRate(report.settings(), rate));
+        for (RateReport rate : report.rates()) {
+            printRate(report.settings(), rate);
+            report.timeTables().stream()
+                    .filter(table -> table.offeredPerS() == rate.offeredPerS())
+                    .forEach(table -> new TimeTablePrinter(output).printTable(table, rate.latencyMs()));
+        }
         if (report.flood() != null) {
             printFlood(report.flood());
         }
