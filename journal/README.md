@@ -100,6 +100,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [One metrics library](metrics.md)
 - [Feature levels and upgrades](feature-levels.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
+- [A peer protocol that can evolve, and one stop for old releases](peer-protocol.md)
 - [A node's class path and version](node-class-path.md)
 
 ## Speed

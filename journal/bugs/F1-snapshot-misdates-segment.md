@@ -58,3 +58,7 @@ has deleted too much. `SegmentTimeTest.keepsTheTimeOfADeletedSegmentThatPrecedes
 
 On real processes, 0.3.0 ran the absence with `key_hours` 72 and so stored the wrong time. After an upgrade, `key_hours` 24 and `history_days` 2 left 200 of 200
 recent transfers readable at every site, and their retries returned them. Without the upgrade, none was left.
+
+## Since 0.5.0
+
+Level 5 activates at the first start, so the false `truncated` needs a checkpoint of level 3 or lower, which is read only during that upgrade.

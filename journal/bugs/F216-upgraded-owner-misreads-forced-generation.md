@@ -40,3 +40,7 @@ The share of 1 in 16 assumes random terms. A model acting as an independent test
 
 In `ReconciliationGuardTest`, four cases of `blocksTimersWithoutATimeoutAfterAGenerationThatMayBeForced` and `blocksTimersUntilTheTimeoutInEveryEpochOfAnUnforcedGenerationBelowLevel4` failed before.
 `blocksTimersAfterAForcedGenerationWhoseTermLooksUnforced` is expected to fail.
+
+## Since 0.5.0
+
+No cluster is mixed any more. What remains is an upgrade while a generation that 0.3.0 forced is still unreconciled: the activation then reads the term as above. The expected failure covers that case.

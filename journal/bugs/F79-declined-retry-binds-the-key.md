@@ -58,3 +58,7 @@ limit of open groups meanwhile. Submitting `RetryLeg` for compensated legs was r
 Tests: `debitsACreditedLegThatWasRetriedBeforeItsShardFoundTheCredit` and `doesNotAdoptACreditForALostRetry` in `GroupRecoveryTest`, and `CommittedGroupRecoveryTest.paysARestartedLegWhosePayeeShardReturnsLate`.
 
 At level 3 no shard awaits its peers, so this case remains until the upgrade is finalized. `GroupRecoveryTest.debitsACreditedLegThatWasDeclinedBeforeItsShardFoundTheCreditAtLevel3` is expected to fail.
+
+## Since 0.5.0
+
+What remained needed writes at level 3, which no owner logs any more. Its expected failure is removed; the same scenario runs at the latest level in `GroupRecoveryTest`.
