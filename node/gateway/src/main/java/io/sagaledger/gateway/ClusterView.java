@@ -14,9 +14,5 @@ public record ClusterView(boolean hasQuorum, List<Node> nodes) {
         public boolean reachable() {
             return release != null;
         }
-
-        public boolean supportsLevel(int level) {
-            return release != null && release.maxFeatureLevel() >= level;
-        }
     }
 }

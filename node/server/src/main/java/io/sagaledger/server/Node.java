@@ -6,6 +6,7 @@ import io.sagaledger.gateway.Release;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.access.OperatorTokenFile;
+import io.sagaledger.server.adapter.ControlDispatcher;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.config.NodeConfig;
@@ -14,6 +15,7 @@ import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.server.upgrade.RetentionMigration;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
@@ -125,15 +127,18 @@ public final class Node implements AutoCloseable {
                 context.hops,
                 context.threads,
                 storage,
-                monitoring.latencies,
                 context.admission,
-                monitoring.requestWindow,
-                context.operatorTokens);
+                new ControlDispatcher(
+                        context.operatorTokens,
+                        timeMillis ->
+                                context.threads.consensus.postTask(consensus -> consensus.observeLogTime(timeMillis)),
+                        monitoring.requestWindow,
+                        monitoring.latencies));
         startTokenExchange();
         replicas.startReplicas(storage, frames);
         monitoring.startMonitoring(storage, frames);
         context.threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
-        startRetentionAdoption();
+        startRetentionMigration();
         startBackup();
         hasUnsentResponses = api.startGateway()::hasUnsentResponses;
     }
@@ -171,11 +176,12 @@ public final class Node implements AutoCloseable {
         PersistenceMetrics.registerBackup(context.metrics, backup);
     }
 
-    private void startRetentionAdoption() {
+    private void startRetentionMigration() {
         Integer retentionHours = context.config.retentionHours();
         if (retentionHours != null) {
-            RetentionAdopter adopter = new RetentionAdopter(retentionHours, context.requests::executeRequest);
-            context.threads.scheduleTask(RetentionAdopter.RETRY_INTERVAL, adopter::attemptAdoption);
+            var migration = new RetentionMigration(
+                    retentionHours, context.requests::getSettings, context.requests::executeRequest);
+            context.threads.scheduleTask(RetentionMigration.POLL_INTERVAL, migration::pollSettings);
         }
     }
 

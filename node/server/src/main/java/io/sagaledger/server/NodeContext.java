@@ -23,6 +23,7 @@ import io.sagaledger.server.timing.HopTimer;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.upgrade.NodeDescriptions;
+import io.sagaledger.server.wire.ControlMessage;
 import io.sagaledger.transport.BackgroundResolver;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
@@ -95,11 +96,11 @@ final class NodeContext {
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
         operatorTokens = new OperatorTokenExchange(
-                node,
-                descriptions::getHighestActiveLevel,
-                requests::getSettings,
-                descriptions::listNodes,
-                (peer, frame) -> transport.sendFrame(peer, Lane.CONSOLE, OperatorTokenExchange.EXCHANGE_WORKER, frame));
+                node, requests::getSettings, descriptions::listNodes, this::sendControlMessage);
+    }
+
+    void sendControlMessage(int destination, ControlMessage.Builder message) {
+        transport.sendFrame(destination, Lane.CONTROL, 0, message.build().toByteArray());
     }
 
     FrameSender createSender(Lane lane) {

@@ -24,7 +24,6 @@ import io.sagaledger.server.usage.RequestReporter;
 import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
-import io.sagaledger.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +54,7 @@ final class NodeMonitoring {
                 context.tls);
         audit = new BackgroundAudit(context.topology.sharding().getControlShard(), health, context.requests);
         incidents = new IncidentTimeline(context.node);
-        latencies = new LatencyCollector(context.node, context.createSender(Lane.CONSOLE), health::getClusterView);
+        latencies = new LatencyCollector(context.node, context::sendControlMessage, health::getClusterView);
     }
 
     void startMonitoring(NodeStorage storage, FrameDispatcher frames) throws IOException {
@@ -121,7 +120,8 @@ final class NodeMonitoring {
     }
 
     void startUsageReports(ParticipantQueues queues) {
-        RequestReporter reporter = new RequestReporter(context.node, queues, requestWindow, context.transport);
+        RequestReporter reporter =
+                new RequestReporter(context.node, queues, requestWindow, context::sendControlMessage);
         threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(context.membership.getMap()));
         ParticipantMetrics participants = new ParticipantMetrics(queues, context.requests);
         threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));

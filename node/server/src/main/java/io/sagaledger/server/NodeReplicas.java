@@ -164,11 +164,9 @@ final class NodeReplicas {
                     context.transport.getDialingPeers());
             threads.consensus.postTask(state -> state.setTransportStatus(status));
         });
-        var leadReporter = new LogLeadReporter(
-                node,
-                (peer, frame) -> context.transport.sendFrame(peer, Lane.CONSOLE, LogLeadReporter.REPORT_WORKER, frame));
+        var leadReporter = new LogLeadReporter(node, context::sendControlMessage);
         threads.scheduleTask(LogLeadReporter.INTERVAL, () -> {
-            var nodes = context.descriptions.listNodes();
+            var nodes = context.membership.getMap().nodes();
             threads.consensus.postTask(state -> leadReporter.reportLead(state, nodes));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);

@@ -9,14 +9,16 @@ public enum Lane {
     CONSENSUS(0, ConnectionType.INTERACTIVE),
     /** Requests, responses and channel messages, each addressed to a shard worker. */
     SHARD(1, ConnectionType.INTERACTIVE),
-    /** Latency histograms for the web console, and participants' request counts. */
-    CONSOLE(2, ConnectionType.INTERACTIVE),
+    /** The messages between the servers that no payment depends on, such as operator tokens and statistics. */
+    CONTROL(2, ConnectionType.INTERACTIVE),
     /** Snapshots and repairs. */
     STORAGE(3, ConnectionType.BULK),
     /** Small frames that wait behind no other. They can be lost, reordered or duplicated. */
     HEARTBEAT(4, ConnectionType.HEARTBEAT),
     /** Travels like heartbeats, because admission needs it most when a link is full. */
-    LOAD_REPORT(5, ConnectionType.HEARTBEAT);
+    LOAD_REPORT(5, ConnectionType.HEARTBEAT),
+    /** The cluster map and the moves of replicas. */
+    PLACEMENT(6, ConnectionType.INTERACTIVE);
 
     private static final List<Lane> LANES_BY_CODE =
             Stream.of(values()).sorted(Comparator.comparingInt(Lane::getCode)).toList();

@@ -38,6 +38,13 @@ class HandshakeTest {
                 .isEqualTo("0400000016080410041A0163220173280130023D03000000420104" + "00".repeat(4_069));
         assertThat(Lane.values())
                 .extracting(lane -> lane + "=" + lane.getCode())
-                .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4", "LOAD_REPORT=5");
+                .containsExactly(
+                        "CONSENSUS=0",
+                        "SHARD=1",
+                        "CONTROL=2",
+                        "STORAGE=3",
+                        "HEARTBEAT=4",
+                        "LOAD_REPORT=5",
+                        "PLACEMENT=6");
     }
 }

@@ -47,7 +47,7 @@ public final class OperatorTokenFile {
     /** Replaces the file if the excerpt is newer. Blocks; one thread calls it. */
     public void saveChanges() {
         Settings excerpt = exchange.getExcerpt();
-        if (excerpt.version() == savedVersion || !exchange.isFileEnabled()) {
+        if (excerpt.version() == savedVersion) {
             return;
         }
         var writer = new ByteWriter();

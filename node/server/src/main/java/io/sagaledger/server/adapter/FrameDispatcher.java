@@ -1,14 +1,9 @@
 package io.sagaledger.server.adapter;
 
-import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.admission.AdmissionController;
-import io.sagaledger.server.console.LatencyCollector;
-import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.timing.HopTimer;
-import io.sagaledger.server.usage.RequestReporter;
-import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.transport.FrameReceiver;
 import io.sagaledger.transport.Lane;
@@ -28,10 +23,8 @@ public final class FrameDispatcher implements FrameReceiver {
     private final HopTimer hops;
     private final NodeThreads threads;
     private final NodeStorage storage;
-    private final LatencyCollector latencies;
     private final AdmissionController admission;
-    private final RequestWindow requestWindow;
-    private final OperatorTokenExchange operatorTokens;
+    private final ControlDispatcher control;
     /** Client requests share the actors' queues, but take none of the frames' memory. */
     private final Map<Actor<?>, AtomicLong> queuedBytesByActor = new ConcurrentHashMap<>();
 
@@ -44,19 +37,15 @@ public final class FrameDispatcher implements FrameReceiver {
             HopTimer hops,
             NodeThreads threads,
             NodeStorage storage,
-            LatencyCollector latencies,
             AdmissionController admission,
-            RequestWindow requestWindow,
-            OperatorTokenExchange operatorTokens) {
-        this.operatorTokens = operatorTokens;
+            ControlDispatcher control) {
+        this.control = control;
         this.node = node;
         this.transport = transport;
         this.hops = hops;
         this.threads = threads;
         this.storage = storage;
-        this.latencies = latencies;
         this.admission = admission;
-        this.requestWindow = requestWindow;
     }
 
     @Override
@@ -65,9 +54,7 @@ public final class FrameDispatcher implements FrameReceiver {
             case CONSENSUS, HEARTBEAT ->
                 queueFrame(threads.consensus, payload, consensus -> consensus.onFrame(sourceNode, payload));
             case SHARD -> {
-                if (worker == NodePlacement.GOSSIP_WORKER) {
-                    queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));
-                } else if (worker >= HopTimer.FIRST_PROBE_ADDRESS) {
+                if (worker >= HopTimer.FIRST_PROBE_ADDRESS) {
                     queueFrame(
                             threads.workers.get(worker - HopTimer.FIRST_PROBE_ADDRESS),
                             payload,
@@ -77,18 +64,8 @@ public final class FrameDispatcher implements FrameReceiver {
                 }
             }
             case LOAD_REPORT -> admission.recordReport(sourceNode, payload, System.nanoTime());
-            case CONSOLE -> {
-                if (worker == RequestReporter.REPORT_WORKER) {
-                    requestWindow.queueReport(payload);
-                } else if (worker == LogLeadReporter.REPORT_WORKER) {
-                    queueFrame(
-                            threads.consensus, payload, consensus -> LogLeadReporter.applyReport(consensus, payload));
-                } else if (worker == OperatorTokenExchange.EXCHANGE_WORKER) {
-                    operatorTokens.onFrame(sourceNode, payload);
-                } else {
-                    latencies.onFrame(sourceNode, payload);
-                }
-            }
+            case CONTROL -> control.onFrame(sourceNode, payload);
+            case PLACEMENT -> queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));
             case STORAGE -> storage.onFrame(sourceNode, payload);
         }
     }

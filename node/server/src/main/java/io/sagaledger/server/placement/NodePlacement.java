@@ -19,9 +19,6 @@ import java.util.function.IntSupplier;
 
 /** Connects the placement agent to the node's threads and sockets. */
 public final class NodePlacement implements PlacementEnvironment {
-    /** Gossip uses the shard lane, the only one that always connects all pairs of nodes, with a number that no worker has. */
-    public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
-
     private final Path dataDirectory;
     private final long replicaHeapBytes;
     private final NodeThreads threads;
@@ -75,7 +72,7 @@ public final class NodePlacement implements PlacementEnvironment {
 
     @Override
     public void sendFrame(int node, byte[] frame) {
-        transport.sendFrame(node, Lane.SHARD, GOSSIP_WORKER, frame);
+        transport.sendFrame(node, Lane.PLACEMENT, 0, frame);
     }
 
     @Override

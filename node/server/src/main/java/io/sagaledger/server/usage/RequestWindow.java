@@ -1,9 +1,8 @@
 package io.sagaledger.server.usage;
 
 import com.carrotsearch.hppc.IntLongHashMap;
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.gateway.RequestUsage;
+import io.sagaledger.server.wire.RequestReport;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,7 +22,7 @@ public final class RequestWindow {
     /** The counts by participant id. */
     private record Bucket(long startNanos, IntLongHashMap requestCounts, IntLongHashMap refusalCounts) {}
 
-    private final Queue<byte[]> reports = new LinkedBlockingQueue<>(MAX_QUEUED_REPORT_COUNT);
+    private final Queue<RequestReport> reports = new LinkedBlockingQueue<>(MAX_QUEUED_REPORT_COUNT);
     private final ArrayDeque<Bucket> buckets = new ArrayDeque<>();
     private long mergeNanos;
 
@@ -31,14 +30,8 @@ public final class RequestWindow {
         mergeNanos = nowNanos;
     }
 
-    static void writeCounts(ByteWriter report, int participantId, long requestCount, long refusalCount) {
-        report.writeVarLong(participantId);
-        report.writeVarLong(requestCount);
-        report.writeVarLong(refusalCount);
-    }
-
     /** Only queues {@code report}, because the caller also runs consensus. */
-    public void queueReport(byte[] report) {
+    public void queueReport(RequestReport report) {
         reports.offer(report);
     }
 
@@ -49,11 +42,10 @@ public final class RequestWindow {
         }
         Bucket newest = buckets.getLast();
         while (!reports.isEmpty()) {
-            ByteReader report = new ByteReader(reports.remove());
-            while (report.hasRemaining()) {
-                int participantId = report.readVarInt();
-                newest.requestCounts().addTo(participantId, report.readVarLong());
-                newest.refusalCounts().addTo(participantId, report.readVarLong());
+            RequestReport report = reports.remove();
+            for (int index = 0; index < report.getParticipantIdsCount(); index++) {
+                newest.requestCounts().addTo(report.getParticipantIds(index), report.getRequestCounts(index));
+                newest.refusalCounts().addTo(report.getParticipantIds(index), report.getRefusalCounts(index));
             }
         }
         mergeNanos = nowNanos;

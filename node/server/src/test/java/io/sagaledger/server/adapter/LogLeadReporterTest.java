@@ -12,9 +12,6 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.WalWriter;
-import io.sagaledger.gateway.ClusterView;
-import io.sagaledger.gateway.Release;
-import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +27,7 @@ class LogLeadReporterTest {
     void sharesALeadWithoutSlowingItsDecrease() {
         nodes.getFirst().consensus.observeLogTime(START_MILLIS + HOUR_MILLIS);
 
-        runSeconds(100, FeatureLevel.LEVEL_4);
+        runSeconds(100);
 
         assertThat(nodes)
                 .allSatisfy(node -> assertThat(node.getLeadMillis()).isCloseTo(HOUR_MILLIS - 5_000, within(100L)));
@@ -42,29 +39,22 @@ class LogLeadReporterTest {
         nodes.getFirst().consensus.startGroups(DiskState.INTACT, List.of());
         nodes.getFirst().consensus.observeLogTime(START_MILLIS);
 
-        runSeconds(2, FeatureLevel.LEVEL_4);
+        runSeconds(2);
 
         assertThat(nodes).map(TestNode::getLeadMillis).containsExactly(HOUR_MILLIS, 0L);
     }
 
-    @Test
-    void sendsNoReportToANodeOfAnOlderRelease() {
-        nodes.getFirst().consensus.observeLogTime(START_MILLIS + HOUR_MILLIS);
-
-        runSeconds(2, FeatureLevel.LEVEL_3);
-
-        assertThat(nodes.getLast().getLeadMillis()).isZero();
-    }
-
-    private void runSeconds(int secondCount, int maxLevel) {
-        var release = new Release("test", FeatureLevel.LEVEL_1, maxLevel);
-        var peers = List.of(new ClusterView.Node(0, release), new ClusterView.Node(1, release));
+    private void runSeconds(int secondCount) {
         for (int step = 0; step < 2 * secondCount; step++) {
             elapsedMillis += 500;
             for (TestNode node : nodes) {
                 new LogLeadReporter(
-                                node.id, (peer, frame) -> LogLeadReporter.applyReport(nodes.get(peer).consensus, frame))
-                        .reportLead(node.consensus, peers);
+                                node.id,
+                                (peer, message) -> nodes.get(peer)
+                                        .consensus
+                                        .observeLogTime(
+                                                message.getLogLeadReport().getLogTimeMillis()))
+                        .reportLead(node.consensus, List.of(0, 1));
                 node.consensus.flushOutput();
             }
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.server.wire.LatencyReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,7 @@ class LatencyCollectorTest {
     @Test
     void omitsAHistogramFromBeforeTheConsoleWasOpened() throws InterruptedException {
         var collector = new LatencyCollector(0, (_, _) -> {}, () -> new ClusterView(true, List.of()));
-        collector.onFrame(1, new byte[Long.BYTES]);
+        collector.onReply(1, LatencyReply.newBuilder().addBucketCounts(0).build());
 
         Thread.sleep(2_100);
 

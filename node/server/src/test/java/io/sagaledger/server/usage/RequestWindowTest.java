@@ -3,8 +3,8 @@ package io.sagaledger.server.usage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.gateway.RequestUsage;
+import io.sagaledger.server.wire.RequestReport;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -27,10 +27,13 @@ class RequestWindowTest {
     }
 
     private void reportForSeconds(int secondCount, int nodeCount) {
-        ByteWriter report = new ByteWriter();
-        RequestWindow.writeCounts(report, 7, 100, 1);
+        var report = RequestReport.newBuilder()
+                .addParticipantIds(7)
+                .addRequestCounts(100)
+                .addRefusalCounts(1)
+                .build();
         for (int index = 0; index < secondCount; index++) {
-            Collections.nCopies(nodeCount, report.toByteArray()).forEach(window::queueReport);
+            Collections.nCopies(nodeCount, report).forEach(window::queueReport);
             window.mergeReports(TimeUnit.SECONDS.toNanos(++second));
         }
     }

@@ -36,7 +36,7 @@ public record AdoptRetention(int retentionHours) implements Request.SettingsWrit
 
     @Override
     public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
-        return mergeRetention(settings).equals(settings.retention())
+        return !changesRetention(settings)
                 ? new Response.Problem(
                         ErrorCode.CONFLICT,
                         "retentionHours=%d does not change %s".formatted(retentionHours, settings.retention()))
@@ -51,6 +51,10 @@ public record AdoptRetention(int retentionHours) implements Request.SettingsWrit
     @Override
     public Settings selectExcerpt(Settings settings) {
         return settings.createEmptyExcerpt().withRetention(settings.retention());
+    }
+
+    public boolean changesRetention(Settings settings) {
+        return !mergeRetention(settings).equals(settings.retention());
     }
 
     private Retention mergeRetention(Settings settings) {

@@ -1,0 +1,46 @@
+package io.sagaledger.server.adapter;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.access.OperatorTokenExchange;
+import io.sagaledger.server.console.LatencyCollector;
+import io.sagaledger.server.usage.RequestWindow;
+import io.sagaledger.server.wire.ControlMessage;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes each {@link ControlMessage} to its component. No payment depends on one, so none stops the node.
+ *
+ * @param logTimeObserver receives the log time of a peer that leads its wall time
+ */
+public record ControlDispatcher(
+        OperatorTokenExchange operatorTokens,
+        LongConsumer logTimeObserver,
+        RequestWindow requestWindow,
+        LatencyCollector latencies) {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlDispatcher.class);
+
+    void onFrame(int sourceNode, byte[] frame) {
+        try {
+            onMessage(sourceNode, ControlMessage.parseFrom(frame));
+        } catch (InvalidProtocolBufferException exception) {
+            LOG.warn("Ignoring a control frame from node={}: {}", NodeIds.format(sourceNode), exception.toString());
+        }
+    }
+
+    private void onMessage(int sourceNode, ControlMessage message) {
+        switch (message.getTypeCase()) {
+            case TOKEN_QUERY -> operatorTokens.onQuery(sourceNode, message.getTokenQuery());
+            case TOKEN_REPLY -> operatorTokens.onReply(sourceNode, message.getTokenReply());
+            case LOG_LEAD_REPORT ->
+                logTimeObserver.accept(message.getLogLeadReport().getLogTimeMillis());
+            case REQUEST_REPORT -> requestWindow.queueReport(message.getRequestReport());
+            case LATENCY_QUERY -> latencies.onQuery(sourceNode);
+            case LATENCY_REPLY -> latencies.onReply(sourceNode, message.getLatencyReply());
+            case TYPE_NOT_SET ->
+                LOG.debug("Ignoring a message type of a later release from node={}", NodeIds.format(sourceNode));
+        }
+    }
+}
