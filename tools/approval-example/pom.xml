@@ -11,6 +11,11 @@
   <description>Example approval endpoint</description>
   <dependencies>
     <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

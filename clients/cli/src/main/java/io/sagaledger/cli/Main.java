@@ -9,6 +9,7 @@ import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.CurrencyCommand;
 import io.sagaledger.cli.api.FeeCommand;
+import io.sagaledger.cli.api.MessagesCommand;
 import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
 import io.sagaledger.cli.api.PositionsCommand;
@@ -51,6 +52,7 @@ public final class Main {
             ExportCommand.class,
             TransferGroupCommand.class,
             ParticipantCommand.class,
+            MessagesCommand.class,
             PositionsCommand.class,
             CurrencyCommand.class,
             OperatorCommand.class,

@@ -22,12 +22,14 @@ final class Dispatcher implements AutoCloseable {
     private static final long BATCH_DELAY_MILLIS = 5;
 
     private final ClientConfig config;
+    private final List<NodeConnection> connections;
     private final NodeSelector nodes;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sagaledger-client").factory());
     private final OutstandingOperations outstanding;
     private final Set<EventReader> eventReaders = ConcurrentHashMap.newKeySet();
+    private final Set<MessageConsumer> messageConsumers = ConcurrentHashMap.newKeySet();
     private final List<Operation<?>> nextBatch = new ArrayList<>();
     private final DueOperations dueOperations = new DueOperations();
 
@@ -66,22 +68,35 @@ final class Dispatcher implements AutoCloseable {
 
     Dispatcher(ClientConfig config) {
         this.config = config;
-        nodes = new NodeSelector(config.nodes().stream()
+        connections = config.nodes().stream()
                 .map(url -> new NodeConnection(config, url))
-                .toList());
+                .toList();
+        nodes = new NodeSelector(connections);
         outstanding = new OutstandingOperations(config.maxOutstanding());
         var unused = timer.scheduleWithFixedDelay(
                 nodes::checkHealth, NodeConnection.TICK_MILLIS, NodeConnection.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     synchronized EventReader openEventReader(@Nullable String cursor, boolean includeHolds) {
-        if (timer.isShutdown()) {
-            throw new IllegalStateException("The client is closed.");
-        }
+        checkOpen();
         var reader = new EventReader(this, config.retryTimeout(), cursor, includeHolds);
         eventReaders.add(reader);
         reader.startReading();
         return reader;
+    }
+
+    synchronized MessageConsumer openMessageConsumer(SagaledgerClient client, MessageHandler handler) {
+        checkOpen();
+        var consumer = new MessageConsumer(client, config.retryTimeout(), connections, handler);
+        messageConsumers.add(consumer);
+        consumer.startConsuming(() -> messageConsumers.remove(consumer));
+        return consumer;
+    }
+
+    private void checkOpen() {
+        if (timer.isShutdown()) {
+            throw new IllegalStateException("The client is closed.");
+        }
     }
 
     void removeEventReader(EventReader reader) {
@@ -218,6 +233,7 @@ final class Dispatcher implements AutoCloseable {
         List<Operation<?>> unfinished = outstanding.copyOperations();
         unfinished.forEach(operation -> operation.failOperation(failure));
         eventReaders.forEach(EventReader::close);
+        messageConsumers.forEach(MessageConsumer::close);
         nodes.close();
         // The newest dependent stage runs first, so this does not wait for the caller's continuations.
         unfinished.forEach(operation ->

@@ -12,13 +12,15 @@ final class Exchange {
     private final Thread thread = Thread.currentThread();
     private final HttpClient http;
     private final @Nullable Failover failover;
+    private final boolean monitored;
     private final AtomicLong idleMillis = new AtomicLong();
     private volatile boolean waiting = true;
     private volatile boolean failedOver;
     private boolean ended;
     private boolean aborted;
 
-    Exchange(HttpClient http, @Nullable Failover failover) {
+    Exchange(HttpClient http, @Nullable Failover failover, boolean monitored) {
+        this.monitored = monitored;
         this.http = http;
         this.failover = failover;
     }
@@ -49,6 +51,11 @@ final class Exchange {
 
     boolean isFailoverDue() {
         return failover != null && !failedOver && idleMillis.get() > failover.getIdleTimeoutMillis();
+    }
+
+    /** Returns whether the node sends frequent keep-alive lines, and is probed while this is open. */
+    boolean isMonitored() {
+        return monitored;
     }
 
     boolean lacksFailover() {

@@ -41,6 +41,9 @@ final class NodeConnection implements AutoCloseable {
     /** After a failover, a late response can still show that the first attempt had no effect. */
     private static final long FAILED_OVER_IDLE_TIMEOUT_MILLIS = 5_000;
 
+    /** An idle message stream has a line every 10 s. */
+    private static final long UNMONITORED_IDLE_TIMEOUT_MILLIS = 25_000;
+
     record Request(String method, String path, String contentType, HttpRequest.BodyPublisher body) {}
 
     @FunctionalInterface
@@ -84,15 +87,26 @@ final class NodeConnection implements AutoCloseable {
      * @param failover if null, the request gets a new connection, because a pooled one may be dead
      */
     void sendRequest(Request content, @Nullable Failover failover, BodyReader reader) {
+        sendRequest(content, failover, true, reader);
+    }
+
+    /** Like {@link #sendRequest}, for a stream that costs the node nothing while it is idle, and whose failure is detected late. */
+    void sendUnmonitoredRequest(Request content, BodyReader reader) {
+        sendRequest(content, null, false, reader);
+    }
+
+    private void sendRequest(Request content, @Nullable Failover failover, boolean monitored, BodyReader reader) {
         NodeAddresses.Target target = addresses.getTarget();
         HttpRequest.Builder request = createRequest(target, content.path())
                 .header("Authorization", "Bearer " + config.token())
-                .header("Sagaledger-Keep-Alive", "?1")
                 .method(content.method(), content.body());
+        if (monitored) {
+            request.header("Sagaledger-Keep-Alive", "?1");
+        }
         if (content.body().contentLength() > 0) {
             request.header("Content-Type", content.contentType());
         }
-        Exchange exchange = openExchange(failover);
+        Exchange exchange = openExchange(failover, monitored);
         try {
             HttpResponse<InputStream> response =
                     exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
@@ -140,11 +154,12 @@ final class NodeConnection implements AutoCloseable {
         }
     }
 
-    private synchronized Exchange openExchange(@Nullable Failover failover) {
+    private synchronized Exchange openExchange(@Nullable Failover failover, boolean monitored) {
         if (closed) {
             throw SagaledgerException.createOutcomeUnknown("The client is closed.", null);
         }
-        var exchange = new Exchange(failover == null ? createHttpClient() : getOrCreateHttpClient(), failover);
+        var exchange =
+                new Exchange(failover == null ? createHttpClient() : getOrCreateHttpClient(), failover, monitored);
         openExchanges.add(exchange);
         return exchange;
     }
@@ -225,15 +240,22 @@ final class NodeConnection implements AutoCloseable {
             if (exchange.isFailoverDue()) {
                 retireHttpClient(exchange.getHttpClient());
                 exchange.startFailover();
-            } else if (idleMillis
-                    > (exchange.hasFailedOver() ? FAILED_OVER_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS)) {
+            } else if (idleMillis > getIdleTimeoutMillis(exchange)) {
                 exchange.abortExchange();
             }
         }
         closeUnusedHttpClients();
-        if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !(ready && openExchanges.isEmpty())) {
+        if (++tickCount % PROBE_INTERVAL_TICKS == 0
+                && !(ready && openExchanges.stream().noneMatch(Exchange::isMonitored))) {
             probeReadiness(isAnyNodeReady);
         }
+    }
+
+    private static long getIdleTimeoutMillis(Exchange exchange) {
+        if (!exchange.isMonitored()) {
+            return UNMONITORED_IDLE_TIMEOUT_MILLIS;
+        }
+        return exchange.hasFailedOver() ? FAILED_OVER_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS;
     }
 
     /** Counts this node as not ready until a probe has succeeded. */

@@ -309,6 +309,11 @@ public final class SagaledgerClient implements AutoCloseable {
         return dispatcher.openEventReader(cursor, includeHolds);
     }
 
+    /** Passes the approval requests and notices of the token's participant to {@code handler}, until the consumer is closed. Its delivery must be pull. */
+    public MessageConsumer openMessageConsumer(MessageHandler handler) {
+        return dispatcher.openMessageConsumer(this, handler);
+    }
+
     /** Sums all currencies at one consistent cut; if {@code deep}, from the account and hold records themselves. */
     public CompletableFuture<Audit> getAudit(boolean deep) {
         return submitRequest(

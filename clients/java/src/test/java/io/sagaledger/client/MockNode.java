@@ -101,7 +101,7 @@ public final class MockNode implements AutoCloseable {
                     path.endsWith("/readyz") ? new Response(ready ? 200 : 503, "{}") : serveRequest(exchange, body);
             exchange.sendResponseHeaders(response.status(), 0);
             sendText(exchange, response.body());
-            if (path.endsWith("/v1/events")
+            if ((path.endsWith("/v1/events") || path.endsWith("/v1/messages"))
                     && response.status() == 200
                     && !exchange.getRequestURI().toString().contains("follow=false")) {
                 sendKeepAliveLines(exchange, new CountDownLatch(1));

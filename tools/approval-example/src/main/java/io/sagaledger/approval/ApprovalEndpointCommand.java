@@ -2,6 +2,11 @@ package io.sagaledger.approval;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.MessageConsumer;
+import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.SagaledgerException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -55,7 +60,10 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
             description = "Answers pending and submits the verdict after this delay. Needs --url and --token.")
     private long delayMillis;
 
-    @Option(names = "--url", split = ",", description = "Node URLs for late verdicts.")
+    @Option(names = "--pull", description = "Reads message streams instead of listening. Needs --url and --token.")
+    private boolean pull;
+
+    @Option(names = "--url", split = ",", description = "Node URLs for late verdicts and for --pull.")
     private List<URI> nodeUrls = List.of();
 
     @Option(
@@ -65,8 +73,12 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
     private String token = "";
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         validateOptions();
+        if (pull) {
+            pullMessages();
+            return 0;
+        }
         var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try (var endpoint = new ApprovalEndpoint(
                 group.next(),
@@ -83,6 +95,17 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
             var _ = group.shutdownGracefully();
         }
         return 0;
+    }
+
+    private void pullMessages() throws IOException, InterruptedException {
+        try (var client = new SagaledgerClient(new ClientConfig(nodeUrls, token));
+                MessageConsumer consumer = client.openMessageConsumer(new PullingBank(this))) {
+            consumer.awaitConnection();
+            spec.commandLine().getOut().printf("Pulling messages%n").flush();
+            consumer.awaitTermination();
+        } catch (SagaledgerException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
     }
 
     @Override
@@ -112,7 +135,7 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
     }
 
     private void validateOptions() {
-        if (signingSecret.isEmpty()) {
+        if (!pull && signingSecret.isEmpty()) {
             throw new ParameterException(
                     spec.commandLine(), "--signing-secret or SAGALEDGER_SIGNING_SECRET is required");
         }
@@ -123,8 +146,9 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
         if (delayMillis < 0) {
             throw new ParameterException(spec.commandLine(), "--delay-ms=" + delayMillis + " must not be negative");
         }
-        if (delayMillis > 0 && (nodeUrls.isEmpty() || token.isEmpty())) {
-            throw new ParameterException(spec.commandLine(), "--delay-ms requires --url and --token");
+        if ((pull || delayMillis > 0) && (nodeUrls.isEmpty() || token.isEmpty())) {
+            throw new ParameterException(
+                    spec.commandLine(), (pull ? "--pull" : "--delay-ms") + " requires --url and --token");
         }
     }
 }

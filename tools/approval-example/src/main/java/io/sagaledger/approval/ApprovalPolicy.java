@@ -3,9 +3,9 @@ package io.sagaledger.approval;
 /** The participant's fraud or sanctions check. */
 @FunctionalInterface
 public interface ApprovalPolicy {
-    /** Called on the endpoint's event loop, once per transfer and epoch. It must not block. */
+    /** Called by one thread at a time, at most once per request type, transfer and epoch. It must not block. */
     Decision decideTransfer(ApprovalRequest request);
 
-    /** Called on the endpoint's event loop for the first {@code cancel} or {@code credited} notice that it remembers of a transfer. */
+    /** Called like {@link #decideTransfer}, for a {@code cancel} or {@code credited} notice that is not a remembered repetition. */
     default void recordOutcome(ApprovalRequest notice) {}
 }

@@ -1,0 +1,56 @@
+package io.sagaledger.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An approval request or a notice of an outcome. A notice that version 0.2.0 left undelivered has no {@code kind} and no {@code currency}.
+ *
+ * @param epoch that of the owner, which a verdict must name
+ * @param deadline the RFC 3339 time at which the transfer expires
+ * @param key only in a message to the payer's participant, like {@code groupId} and {@code leg}
+ * @param reason why the transfer of a {@code CANCEL} was compensated
+ */
+public record Message(
+        Type type,
+        String transferId,
+        long epoch,
+        String site,
+        long payer,
+        long payee,
+        @Nullable String payerParticipant,
+        @Nullable String payeeParticipant,
+        long amount,
+        String deadline,
+        @Nullable String kind,
+        @Nullable String currency,
+        @Nullable String reference,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
+        @Nullable String key,
+        @Nullable String groupId,
+        @Nullable Integer leg,
+        @Nullable String refundOf,
+        @Nullable String reason,
+        @Nullable String reasonCode) {
+    public enum Type {
+        /** Asks the payer's participant. */
+        @JsonProperty("approve")
+        APPROVE,
+        /** Asks the payee's participant. */
+        @JsonProperty("approve_credit")
+        APPROVE_CREDIT,
+        /** Reports to the payee's participant that the transfer has completed. */
+        @JsonProperty("credited")
+        CREDITED,
+        /** Reports that the transfer was compensated. */
+        @JsonProperty("cancel")
+        CANCEL;
+
+        public boolean isNotice() {
+            return this == CREDITED || this == CANCEL;
+        }
+    }
+}
