@@ -49,6 +49,26 @@ class BatchTest extends GatewayTestBase {
     }
 
     @Test
+    void startsChangesOfTheSettingsAsEarlierOnesEndWithoutDelayingAnotherBatch() throws Exception {
+        String line = "{'op':'put_participant','name':'bank'}\n";
+        backend.deferredRequests = request -> request.getWorkClass().isWrite();
+        DuplexClient bulk = openStream(http2, FakeBackend.OPERATOR_TOKEN, HttpMethod.POST, "/v1/batch");
+        bulk.writeJson(line.repeat(16) + READ_LINE + line.repeat(84));
+        bulk.endRequest();
+        assertThat(bulk.readRawLine()).startsWith("{\"index\":16,");
+
+        DuplexClient urgent = openStream(http2, FakeBackend.OPERATOR_TOKEN, HttpMethod.POST, "/v1/batch");
+        urgent.writeJson(line + READ_LINE);
+        assertThat(urgent.readLine().get("index").asInt()).isEqualTo(1);
+        assertThat(backend.deferredResponses).hasSize(17);
+
+        for (int count = 0; count < 101; count++) {
+            backend.deferredResponses.take().run();
+        }
+        assertThat(bulk.countRemainingLines("\"status\":200")).isEqualTo(100);
+    }
+
+    @Test
     void includesStepsOnRequest() throws Exception {
         DuplexClient batch = openBatch("?steps=true");
         batch.writeJson("{'op':'get_transfer','payer':1,'key':'a'}\n");

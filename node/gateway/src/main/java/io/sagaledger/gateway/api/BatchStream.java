@@ -15,6 +15,7 @@ import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
+import io.sagaledger.gateway.operation.SettingsWindow;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.WorkClass;
@@ -66,6 +67,7 @@ final class BatchStream implements ExchangeListener {
 
     private long lineCount;
     private long resultCount;
+    private int settingsChangeCount;
     private long orphanedBytes;
     private boolean requestEnded;
     private boolean yielded;
@@ -264,6 +266,12 @@ final class BatchStream implements ExchangeListener {
                         > MAX_WAITING_FAN_OUT_BYTES) {
             return false;
         }
+        // One change always passes, so that a bulk of them cannot delay a suspension in another batch.
+        if (operation.changesSettings()
+                && !context.gateway().settingsWindow().hasRoom(System.nanoTime())
+                && settingsChangeCount > 0) {
+            return false;
+        }
         return switch (queue.admitOperation(operation.resolveWorkClass(() -> fields), length, source)) {
             case ADMITTED -> tryExecuteOperation(operation, fields);
             case DELAYED -> false;
@@ -291,14 +299,30 @@ final class BatchStream implements ExchangeListener {
                             fields,
                             exchange,
                             credential.principal(),
-                            listener,
+                            operation.changesSettings() ? enterSettingsWindow(listener) : listener,
                             lineCount);
         } catch (RuntimeException exception) {
+            if (operation.changesSettings()) {
+                settingsChangeCount--;
+                context.gateway().settingsWindow().cancelStart();
+            }
             reservation.releaseBytes(resultBytes);
             throw exception;
         }
+
         lineCount++;
         return true;
+    }
+
+    /** Returns a listener that also leaves the window. */
+    private OperationExecutor.ResultListener enterSettingsWindow(OperationExecutor.ResultListener listener) {
+        settingsChangeCount++;
+        SettingsWindow.Start start = context.gateway().settingsWindow().recordStart(System.nanoTime());
+        return (index, result) -> {
+            settingsChangeCount--;
+            context.gateway().settingsWindow().recordEnd(start, System.nanoTime());
+            listener.onResult(index, result);
+        };
     }
 
     private void sendResult(long index, Result result) {

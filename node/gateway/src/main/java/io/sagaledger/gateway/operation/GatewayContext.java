@@ -10,11 +10,12 @@ public record GatewayContext(
         Backend backend,
         SettingsCache settings,
         ParticipantQueues queues,
-        GatewayMetrics metrics) {
+        GatewayMetrics metrics,
+        SettingsWindow settingsWindow) {
     public static GatewayContext create(GatewayConfig config, Backend backend, IntSupplier connectionCount) {
         ParticipantQueues queues = new ParticipantQueues(config.limits(), backend::getNanoTime);
         GatewayMetrics metrics =
                 new GatewayMetrics(connectionCount, queues::getOutstandingCount, config.memoryBudget());
-        return new GatewayContext(config, backend, new SettingsCache(backend), queues, metrics);
+        return new GatewayContext(config, backend, new SettingsCache(backend), queues, metrics, new SettingsWindow());
     }
 }

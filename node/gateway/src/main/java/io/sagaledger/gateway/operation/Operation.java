@@ -59,6 +59,10 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
         return spec.type() == type;
     }
 
+    public boolean changesSettings() {
+        return Request.SettingsWrite.class.isAssignableFrom(spec.type());
+    }
+
     /** Returns whether the operation's writes carry a deadline. Its key, if it takes one, is optional. */
     public boolean isFenced() {
         return Request.Fenceable.class.isAssignableFrom(spec.type());
