@@ -12,8 +12,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Checks the {@code Sagaledger-Signature} header. Not thread-safe. */
-final class SignatureVerifier {
-    static final String HEADER_NAME = "Sagaledger-Signature";
+public final class SignatureVerifier {
+    public static final String HEADER_NAME = "Sagaledger-Signature";
     /** Bounds the clock difference, and the time for which a captured request can be replayed. */
     static final long MAX_AGE_SECONDS = 30;
 
@@ -23,7 +23,7 @@ final class SignatureVerifier {
 
     private final Mac mac;
 
-    SignatureVerifier(String signingSecret) {
+    public SignatureVerifier(String signingSecret) {
         try {
             mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(signingSecret.getBytes(UTF_8), ALGORITHM));
@@ -32,7 +32,7 @@ final class SignatureVerifier {
         }
     }
 
-    boolean isValid(String header, byte[] body, long nowSeconds) {
+    public boolean isValid(String header, byte[] body, long nowSeconds) {
         Matcher matcher = HEADER_PATTERN.matcher(header);
         if (!matcher.matches() || Math.abs(nowSeconds - Long.parseLong(matcher.group(1))) > MAX_AGE_SECONDS) {
             return false;

@@ -127,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
         trainMissingCache(scenario, progress);
         progress.println("Starting a local cluster");
         return TargetCluster.startTemporary(
-                new ClusterOptions(options.nodesPerSite, options.shardCount, options.network, 0, options.tls),
+                new ClusterOptions(options.nodesPerSite, options.shardCount, options.network, 0, options.usesTls()),
                 options.computeNodeHeapMebibytes(),
                 options.localHistorySeconds,
                 options.getFaults(scenario));

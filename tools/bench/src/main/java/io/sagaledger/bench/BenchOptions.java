@@ -1,10 +1,16 @@
 package io.sagaledger.bench;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.load.Phase;
+import io.sagaledger.bench.scheme.BankPopulation;
+import io.sagaledger.bench.scheme.SchemeConfig;
+import io.sagaledger.bench.scheme.SchemeScenario;
 import io.sagaledger.bench.trace.TraceScenario;
 import io.sagaledger.bench.workload.Workload;
 import io.sagaledger.bench.workload.WorkloadConfig;
@@ -14,10 +20,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -29,6 +38,10 @@ import picocli.CommandLine.TypeConversionException;
 final class BenchOptions {
     private static final int MAX_ACCOUNT_COUNT = 2_000_000_000;
     private static final int MAX_PARTICIPANT_COUNT = 64;
+    private static final int DEFAULT_PARTICIPANT_COUNT = 8;
+    private static final int DEFAULT_BANK_COUNT = 1_000;
+    private static final int MAX_BANK_COUNT = 3_000;
+    private static final int PAYMENTS_PER_SECOND_PER_THREAD = 12_500;
     private static final int MAX_RATE = 100_000_000;
     private static final int MAX_BURST_FACTOR = 1000;
     private static final int MAX_PAYER_SKEW = 10;
@@ -61,7 +74,10 @@ final class BenchOptions {
             "--retry-storm",
             "--burst-factor",
             "--burst-period-ms",
-            "--payer-skew");
+            "--payer-skew",
+            "--generator");
+    private static final List<String> OPTIONS_WITHOUT_SCHEME =
+            List.of("--protocol", "--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
     private static final List<String> LOCAL_CLUSTER_OPTIONS =
             List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
@@ -156,7 +172,7 @@ final class BenchOptions {
     @Option(
             names = "--protocol",
             paramLabel = "NAME",
-            description = "batch, or http2 for one request per operation (default: ${DEFAULT-VALUE}).")
+            description = "batch, or http2 or http1 for one request per operation (default: ${DEFAULT-VALUE}).")
     Protocol protocol = Protocol.BATCH;
 
     @Option(
@@ -164,10 +180,10 @@ final class BenchOptions {
             paramLabel = "AT_S:ACTION:TARGET",
             converter = FaultConverter.class,
             description =
-                    "A `dev fault` action, AT_S seconds after the warm-up. Repeatable; replaces the workload's faults.")
+                    "A `dev fault` action, or silence=SECONDS for a bank such as b1, AT_S seconds after the warm-up. Repeatable; replaces the workload's faults.")
     List<Fault> faults = List.of();
 
-    @Option(names = "--no-faults", description = "Leaves the workload's or trace's faults to another process.")
+    @Option(names = "--no-faults", description = "Leaves the faults of nodes and links to another process.")
     boolean noFaults;
 
     @Option(
@@ -211,8 +227,16 @@ final class BenchOptions {
     @Option(
             names = "--participants",
             paramLabel = "N",
-            description = "Member banks, and the most generator threads (default: ${DEFAULT-VALUE}).")
-    int participantCount = 8;
+            description = "Member banks, and the most generator threads (default: 8, or 1000 for scheme).")
+    @Nullable
+    Integer participantCount;
+
+    @Option(
+            names = "--pull-fraction",
+            paramLabel = "F",
+            description =
+                    "The fraction of the banks of scheme that pull their messages; the others have endpoints (default: ${DEFAULT-VALUE}).")
+    double pullFraction = 0.5;
 
     @Option(
             names = "--currency",
@@ -238,7 +262,7 @@ final class BenchOptions {
             description = "Local cluster: number of shards (default: ${DEFAULT-VALUE}).")
     int shardCount = 60;
 
-    @Option(names = "--tls", description = "Local cluster: TLS on the API and between nodes.")
+    @Option(names = "--tls", description = "Local cluster: TLS on the API and between nodes, which scheme always has.")
     boolean tls;
 
     @Option(
@@ -274,9 +298,17 @@ final class BenchOptions {
     @Option(
             names = "--start-at",
             paramLabel = "TIME",
-            description = "Starts the warm-up at this RFC 3339 time, to align several generators.")
+            description =
+                    "Starts the warm-up at this RFC 3339 time or, with --generator, once all generators are ready.")
     @Nullable
     Instant startTime;
+
+    @Option(
+            names = "--generator",
+            paramLabel = "I/N",
+            description =
+                    "Runs part I of N of the load. All N generators get the same rates, accounts, faults and --start-at.")
+    String generator = "1/1";
 
     @Option(
             names = "--approval-host",
@@ -287,8 +319,11 @@ final class BenchOptions {
     @Option(
             names = "--approval-port",
             paramLabel = "PORT",
-            description = "First of one approval port per participant (default: any free ports).")
+            description =
+                    "First of one approval port per participant, or the only one of scheme (default: any free ports).")
     int approvalPort;
+
+    private final long privateRunId = new SecureRandom().nextLong();
 
     /** Throws a {@link ParameterException} that names the first invalid option. */
     void validateOptions(CommandLine commandLine) {
@@ -304,25 +339,70 @@ final class BenchOptions {
         if (workload == null) {
             return new TraceScenario(Objects.requireNonNull(traceDirectory), currency, protocol);
         }
+        GeneratorGroup group = getGroup();
+        AccountRange accounts = group.selectAccounts(new AccountRange(firstAccountId, accountCount));
+        var approvalAddress = InetSocketAddress.createUnresolved(approvalHost, approvalPort);
+        if (workload == Workload.SCHEME) {
+            var population = new BankPopulation(getParticipantCount(), pullFraction, accounts, group);
+            var config = new SchemeConfig(
+                    population,
+                    accounts,
+                    group,
+                    "scheme-%d-".formatted(firstAccountId),
+                    currency,
+                    seed,
+                    computeWorkerCount(),
+                    approvalAddress,
+                    faults);
+            return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
+        }
+        Flood flood = workload == Workload.NOISY_NEIGHBOR
+                ? new Flood(floodKind, getFloodRate() / group.count(), getParticipantCount() - 1)
+                : null;
         var config = new WorkloadConfig(
                 workload,
-                new AccountRange(firstAccountId, accountCount),
+                accounts,
                 currency,
-                participantCount,
-                seed,
+                getParticipantCount(),
+                seed + group.index(),
                 payerSkew,
                 protocol,
                 overloadRetryCount,
-                InetSocketAddress.createUnresolved(approvalHost, approvalPort),
-                workload == Workload.NOISY_NEIGHBOR
-                        ? new Flood(floodKind, getFloodRate(), participantCount - 1)
-                        : null);
-        return new WorkloadScenario(
-                config,
-                rates.isEmpty() ? List.of(workload.getDefaultRate()) : rates,
+                approvalAddress,
+                flood);
+        return new WorkloadScenario(config, createPhases(workload, 1.0 / group.count()));
+    }
+
+    /** The generators of one run derive its id from their common start time. */
+    GeneratorGroup getGroup() {
+        Matcher matcher = Pattern.compile("(\\d{1,3})/(\\d{1,3})").matcher(generator);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("--generator=%s must be I/N, such as 2/5".formatted(generator));
+        }
+        int count = Integer.parseInt(matcher.group(2));
+        long runId = count == 1 || startTime == null
+                ? privateRunId
+                : Hashing.komihash5_0().hashLongLongToLong(startTime.toEpochMilli(), firstAccountId);
+        return new GeneratorGroup(Integer.parseInt(matcher.group(1)) - 1, count, runId);
+    }
+
+    boolean usesTls() {
+        return tls || workload == Workload.SCHEME;
+    }
+
+    private List<Phase> createPhases(Workload selectedWorkload, double share) {
+        return WorkloadScenario.createPhases(
+                selectedWorkload,
+                (rates.isEmpty() ? List.of(selectedWorkload.getDefaultRate()) : rates)
+                        .stream().map(rate -> rate * share).toList(),
                 warmupSeconds,
                 durationSeconds,
                 new Bursts(burstFactor, TimeUnit.MILLISECONDS.toNanos(burstPeriodMillis)));
+    }
+
+    private int getParticipantCount() {
+        return Objects.requireNonNullElse(
+                participantCount, workload == Workload.SCHEME ? DEFAULT_BANK_COUNT : DEFAULT_PARTICIPANT_COUNT);
     }
 
     private double getFloodRate() {
@@ -342,7 +422,19 @@ final class BenchOptions {
         if (workload != Workload.NOISY_NEIGHBOR && (parsed.hasMatchedOption("--flood") || floodRate != null)) {
             throw new IllegalArgumentException("--flood and --flood-rate require --workload noisy-neighbor");
         }
-        checkExclusive(parsed, "--no-faults", List.of("--fault"));
+        if (workload == Workload.SCHEME) {
+            OPTIONS_WITHOUT_SCHEME.stream()
+                    .filter(parsed::hasMatchedOption)
+                    .findFirst()
+                    .ifPresent(option -> {
+                        throw new IllegalArgumentException(option + " cannot be combined with --workload scheme");
+                    });
+        } else if (parsed.hasMatchedOption("--pull-fraction") || faults.stream().anyMatch(Fault::silencesBanks)) {
+            throw new IllegalArgumentException("--pull-fraction and the fault silence require --workload scheme");
+        }
+        if (getGroup().count() > 1 && (clusterFile == null || startTime == null)) {
+            throw new IllegalArgumentException("--generator requires --cluster and --start-at");
+        }
         checkExclusive(parsed, "--cluster", LOCAL_CLUSTER_OPTIONS);
         if (!currency.matches("[A-Z]{3}")) {
             throw new IllegalArgumentException("--currency=%s must be three capital letters".formatted(currency));
@@ -360,14 +452,26 @@ final class BenchOptions {
         checkRange("--payer-skew", payerSkew, 0, MAX_PAYER_SKEW);
         checkRange("--duration-s", durationSeconds, 1, MAX_SECONDS);
         checkRange("--warmup-s", Objects.requireNonNullElse(warmupSeconds, 0), 0, MAX_SECONDS);
-        checkRange("--participants", participantCount, 2, MAX_PARTICIPANT_COUNT);
-        checkRange("--accounts", accountCount, 2L * participantCount, MAX_ACCOUNT_COUNT);
+        boolean scheme = workload == Workload.SCHEME;
+        GeneratorGroup group = getGroup();
+        checkRange("--generator N", group.count(), 1, GeneratorGroup.MAX_COUNT);
+        checkRange("--generator I", group.index() + 1, 1, group.count());
+        checkRange(
+                "--participants",
+                getParticipantCount(),
+                scheme ? Math.max(2, group.count()) : 2,
+                scheme ? MAX_BANK_COUNT : MAX_PARTICIPANT_COUNT);
+        checkRange("--pull-fraction", pullFraction, 0, 1);
+        faults.stream()
+                .flatMapToInt(Fault::getSilentBankIndexes)
+                .forEach(index -> checkRange("--fault bank", index + 1, 1, getParticipantCount()));
+        checkRange("--accounts", accountCount, 2L * getParticipantCount() * group.count(), MAX_ACCOUNT_COUNT);
         // The upper half of the id range is reserved for the payees that must not exist.
         checkRange("--first-account", firstAccountId, 1, AccountRange.MAX_ID / 2);
         checkRange("--retry-storm", overloadRetryCount, 0, Integer.MAX_VALUE);
         checkRange("--preload-keys", preloadKeyCount, 0, MAX_PRELOAD_KEY_COUNT);
         checkRange("--check-fraction", checkFraction, 0, 1);
-        checkRange("--approval-port", approvalPort, 0, MAX_PORT - participantCount);
+        checkRange("--approval-port", approvalPort, 0, MAX_PORT - (scheme ? 0 : getParticipantCount()));
     }
 
     private static void checkExclusive(CommandLine.ParseResult parsed, String option, List<String> otherOptions) {
@@ -406,16 +510,31 @@ final class BenchOptions {
         return BASE_HEAP_MEBIBYTES + ((Math.max(siteBytes, minSiteBytes) / nodesPerSite) >> 20);
     }
 
+    /** A worker of {@code scheme} has many banks and a thread of its own. Any other worker has one participant. */
+    int computeWorkerCount() {
+        if (workload != Workload.SCHEME) {
+            return getParticipantCount();
+        }
+        var population = new BankPopulation(
+                getParticipantCount(), pullFraction, new AccountRange(firstAccountId, accountCount), getGroup());
+        long threadCount = (long) Math.ceil(
+                getMaxRate(workload) * burstFactor * population.getOwnShare() / PAYMENTS_PER_SECOND_PER_THREAD);
+        return Math.min(
+                Math.clamp(threadCount, MIN_THREAD_COUNT, MAX_PARTICIPANT_COUNT),
+                Runtime.getRuntime().availableProcessors());
+    }
+
     /** Each thread wakes up at every tick, so a load whose cost follows from its rate gets only the threads that it needs. */
     int computeThreadCount() {
         if ((workload != Workload.PEAK && workload != Workload.TRANSFERS)
                 || protocol != Protocol.BATCH
                 || overloadRetryCount > 0
                 || preloadKeyCount > 0) {
-            return participantCount;
+            return computeWorkerCount();
         }
-        long threadCount = (long) Math.ceil(getMaxRate(workload) * burstFactor / SAGAS_PER_SECOND_PER_THREAD);
-        return Math.clamp(threadCount, MIN_THREAD_COUNT, participantCount);
+        long threadCount =
+                (long) Math.ceil(getMaxRate(workload) * burstFactor / getGroup().count() / SAGAS_PER_SECOND_PER_THREAD);
+        return Math.clamp(threadCount, MIN_THREAD_COUNT, getParticipantCount());
     }
 
     private double getMaxRate(Workload selectedWorkload) {

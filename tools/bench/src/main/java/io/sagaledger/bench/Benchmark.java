@@ -30,6 +30,7 @@ import io.sagaledger.bench.report.PreloadReport;
 import io.sagaledger.bench.report.RateReport;
 import io.sagaledger.bench.report.Report;
 import io.sagaledger.bench.report.RunSettings;
+import io.sagaledger.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one scenario against a cluster: creates the accounts, runs the load, checks every answer and builds the report. */
@@ -77,7 +79,7 @@ final class Benchmark {
         try (var admin = new OperatorApi(access);
                 var health = new NodeHealth(access, admin);
                 var workers = new WorkerPool(
-                        options.participantCount,
+                        options.computeWorkerCount(),
                         options.computeThreadCount(),
                         new ClientContext(
                                 access,
@@ -91,12 +93,14 @@ final class Benchmark {
             if (options.archiveUrl != null) {
                 admin.setArchiveUrl(options.archiveUrl);
             }
-            var environment = new Scenario.Environment(access, admin, workers, violationLog, new MissCauses());
+            var environment =
+                    new Scenario.Environment(workers.getContext(), admin, workers, violationLog, new MissCauses());
+            stages.startStage("create_participants", "Creating the participants");
             Scenario.Driver driver = scenario.createDriver(environment, faults);
             createAccounts(workers, driver);
             stages.startStage("prepare", "Preparing the load");
             driver.prepareLoad();
-            waitForStartTime();
+            waitForStartTime(admin);
             Report report = measureAndCheck(environment, driver, faults, events);
             if (!cluster.isExclusive()) {
                 cleanUp(driver);
@@ -129,15 +133,19 @@ final class Benchmark {
     private List<Fault> selectFaults() {
         List<Fault> faults = options.getFaults(scenario);
         FaultRunner.checkTargets(faults, cluster.getAccess());
-        if (faults.isEmpty() || (cluster.canInjectFaults() && !options.noFaults)) {
+        Map<Boolean, List<Fault>> faultsBySilence =
+                faults.stream().collect(Collectors.partitioningBy(Fault::silencesBanks));
+        List<Fault> nodeFaults = faultsBySilence.getOrDefault(false, List.of());
+        boolean injectsFaults = !options.noFaults && options.getGroup().index() == 0;
+        if (nodeFaults.isEmpty() || (cluster.canInjectFaults() && injectsFaults)) {
             return faults;
         }
-        if (!options.faults.isEmpty()) {
+        if (!options.faults.isEmpty() && injectsFaults) {
             throw new IllegalArgumentException(
-                    "--fault requires a cluster that bench or `dev up` started on this host");
+                    "--fault requires a cluster that bench or `dev up` started on this host, or --no-faults");
         }
-        progress.println("These faults must be injected by another process: " + faults);
-        return List.of();
+        progress.println("These faults must be injected by another process: " + nodeFaults);
+        return faultsBySilence.getOrDefault(true, List.of());
     }
 
     private void createAccounts(WorkerPool workers, Scenario.Driver driver) throws IOException {
@@ -161,12 +169,15 @@ final class Benchmark {
         });
     }
 
-    private void waitForStartTime() throws InterruptedException {
+    private void waitForStartTime(OperatorApi admin) throws IOException, InterruptedException {
         if (options.startTime != null) {
-            Duration delay = Duration.between(Instant.now(), options.startTime);
-            stages.startStage(
-                    "wait",
-                    delay.isNegative() ? "Starting late: --start-at has passed" : "Waiting until " + options.startTime);
+            stages.startStage("wait", "Waiting for the start");
+            Instant startTime = options.getGroup().agreeOnStartTime(admin, options.currency, options.startTime);
+            Duration delay = Duration.between(Instant.now(), startTime);
+            progress.println(
+                    delay.isNegative()
+                            ? "Starting late: --start-at has passed; --generator makes generators wait for each other"
+                            : "Waiting until " + startTime);
             Thread.sleep(delay);
         }
     }
@@ -241,13 +252,16 @@ final class Benchmark {
         try {
             stages.startStage("check_keys", "Checking the keys");
             check.checkKeys(
-                    driver, environment.admin().getRetention(), events == null ? (_, _) -> {} : events::checkDelivered);
+                    driver,
+                    environment.admin().getRetention(),
+                    events == null ? driver::checkLookup : events::checkDelivered);
             stages.startStage("check_accounts", "Checking the balances");
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");
             check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
             stages.startStage("check_expiry", "Checking that holds expire");
             driver.checkExpiry(deadlines);
+            stages.startStage("check_banks", "Checking what the banks received");
             driver.checkEndpointCalls();
         } catch (IOException exception) {
             // The measurements are still worth reporting, but a run whose answers are unchecked must fail.
@@ -263,7 +277,7 @@ final class Benchmark {
                 scenario.getName(),
                 scenario.getAccounts().count(),
                 options.seed,
-                options.protocol.toString(),
+                options.workload == Workload.SCHEME ? "http1+http2" : options.protocol.toString(),
                 cluster.getNetworkProfile(),
                 nodes.getFirst().usesTls(),
                 nodes.size(),

@@ -2,9 +2,12 @@ package io.sagaledger.bench;
 
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.DeadlineChecker;
+import io.sagaledger.bench.check.ExpectedSaga;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.check.FinalCheck;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
+import io.sagaledger.bench.client.ClientContext;
+import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.OperatorApi;
@@ -28,11 +31,15 @@ import org.jspecify.annotations.Nullable;
 public interface Scenario {
     /** What a scenario needs to send traffic. */
     record Environment(
-            ClusterAccess cluster,
+            ClientContext clients,
             OperatorApi admin,
             WorkerPool workers,
             ViolationLog violationLog,
-            MissCauses missCauses) {}
+            MissCauses missCauses) {
+        public ClusterAccess cluster() {
+            return clients.cluster();
+        }
+    }
 
     /** The state that exists only once the load starts. There is one recorder per worker. */
     record Run(RunClock clock, List<Recorder> recorders, TakeoverTracker takeovers) {}
@@ -51,11 +58,14 @@ public interface Scenario {
             throw new UnsupportedOperationException("only a generated workload can preload keys");
         }
 
+        /** Gets each lookup of the final check, on the workers' event loops. */
+        default void checkLookup(ExpectedSaga expected, Result lookup) {}
+
         /** Checks that holds still expire. A trace sends nothing but its rows, so it does not. */
         default void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {}
 
-        /** Checks that the approval endpoints got the calls that the outcomes imply. */
-        default void checkEndpointCalls() throws InterruptedException {}
+        /** Checks that the banks got the requests, notices and events that the outcomes imply. */
+        default void checkEndpointCalls() throws IOException, InterruptedException {}
 
         /** Removes what a cluster that outlives the run should not keep. */
         default void cleanUp() throws IOException, InterruptedException {}

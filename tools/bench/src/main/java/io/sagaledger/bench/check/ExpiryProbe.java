@@ -21,6 +21,8 @@ import java.util.stream.LongStream;
  * because the step times of a cluster whose log time stands still look correct.
  */
 public final class ExpiryProbe {
+    public static final long HOLD_AMOUNT = 1;
+
     /** Reaches each of 60 shards with a probability of 99.98%. */
     private static final int MAX_HOLD_COUNT = 512;
 
@@ -41,7 +43,12 @@ public final class ExpiryProbe {
         List<CreateSaga> holds = LongStream.range(accounts.firstId() + 1, accounts.firstId() + accounts.count())
                 .limit(MAX_HOLD_COUNT)
                 .mapToObj(payer -> new CreateSaga(
-                        SagaMode.HOLD, UUID.randomUUID().toString(), payer, accounts.firstId(), 1, HOLD_TIMEOUT_MILLIS))
+                        SagaMode.HOLD,
+                        UUID.randomUUID().toString(),
+                        payer,
+                        accounts.firstId(),
+                        HOLD_AMOUNT,
+                        HOLD_TIMEOUT_MILLIS))
                 .toList();
         sendRequests(holds, this::recordCreation);
         while (!deadlineMillisByOpenHold.isEmpty()) {

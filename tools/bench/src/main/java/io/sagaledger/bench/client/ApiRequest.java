@@ -62,6 +62,10 @@ public sealed interface ApiRequest {
 
         @Override
         public void writeTo(RequestEncoder encoder) {
+            writeFields(encoder);
+        }
+
+        private JsonBuffer writeFields(RequestEncoder encoder) {
             JsonBuffer body = mode == SagaMode.HOLD
                     ? encoder.startPost("create_hold", "/v1/holds")
                     : encoder.startPost("create_transfer", TRANSFERS_PATH);
@@ -73,6 +77,26 @@ public sealed interface ApiRequest {
             if (mode == SagaMode.WAIT_ACCEPTED) {
                 encoder.addParameter("wait", "accepted");
             }
+            return body;
+        }
+    }
+
+    /** A transfer with a reference, and with {@code metadataJson} as its metadata. */
+    @SuppressWarnings("ArrayRecordComponent") // No instance is compared.
+    record CreatePayment(CreateSaga saga, String reference, byte[] metadataJson) implements ApiRequest {
+        @Override
+        public long getRoutingAccount() {
+            return saga.payer();
+        }
+
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            saga.writeFields(encoder).addConstantField("reference", reference).addRawField("metadata", metadataJson);
+        }
+
+        @Override
+        public String toString() {
+            return saga + " with reference=" + reference;
         }
     }
 
@@ -91,9 +115,36 @@ public sealed interface ApiRequest {
     record SubmitVerdict(String transferId, boolean approved, long epoch) implements ApiRequest {
         @Override
         public void writeTo(RequestEncoder encoder) {
+            writeFields(encoder);
+        }
+
+        private JsonBuffer writeFields(RequestEncoder encoder) {
             JsonBuffer body = encoder.startPost("submit_verdict", TRANSFERS_PATH);
             encoder.setResource(transferId, "/verdict");
-            body.addField("approved", approved).addField("epoch", epoch);
+            return body.addField("approved", approved).addField("epoch", epoch);
+        }
+    }
+
+    /** The verdict of the payee's bank. A null {@code declineCode} approves. */
+    record SubmitCreditVerdict(
+            String transferId, long epoch, @Nullable String declineCode) implements ApiRequest {
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            JsonBuffer body = new SubmitVerdict(transferId, declineCode == null, epoch)
+                    .writeFields(encoder)
+                    .addConstantField("type", "approve_credit");
+            if (declineCode != null) {
+                body.addField("reason_code", declineCode);
+            }
+        }
+    }
+
+    record AcknowledgeMessages(String streamId, long sequence) implements ApiRequest {
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            encoder.startPost("acknowledge_messages", "/v1/messages/acknowledgements")
+                    .addField("stream", streamId)
+                    .addField("sequence", sequence);
         }
     }
 

@@ -43,7 +43,7 @@ final class BatchConnection extends Connection {
                 .headers()
                 .set(HttpHeaderNames.HOST, node.url().getAuthority())
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + config.token())
-                .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpRequestBuilder.NDJSON);
         HttpUtil.setTransferEncodingChunked(requestHead, true);
     }
 
@@ -56,17 +56,26 @@ final class BatchConnection extends Connection {
     }
 
     @Override
-    void bufferRequest(long index, ApiRequest request) {
-        encoder.encodeRequest(request);
+    void bufferRequest(long index, Operation operation) {
+        encoder.encodeRequest(operation.getRequest());
         output.endLine();
     }
 
     @Override
-    void writeBufferedRequests(Channel connectedChannel) {
-        if (output.getLength() > 0) {
-            var _ = connectedChannel.writeAndFlush(
-                    new DefaultHttpContent(output.drainToByteBuf(connectedChannel.alloc())));
+    void bufferBatch(long firstIndex, List<? extends Operation> operations) {
+        for (int offset = 0; offset < operations.size(); offset++) {
+            bufferRequest(firstIndex + offset, operations.get(offset));
         }
+    }
+
+    @Override
+    boolean hasBufferedRequests() {
+        return output.getLength() > 0;
+    }
+
+    @Override
+    void writeBufferedRequests(Channel connectedChannel) {
+        var _ = connectedChannel.writeAndFlush(new DefaultHttpContent(output.drainToByteBuf(connectedChannel.alloc())));
     }
 
     private void readContent(ByteBuf content) throws IOException {

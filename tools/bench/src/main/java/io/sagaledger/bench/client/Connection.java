@@ -1,16 +1,11 @@
 package io.sagaledger.bench.client;
 
 import com.fasterxml.jackson.core.JacksonException;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
@@ -51,41 +46,52 @@ abstract class Connection {
     abstract void addHandlers(ChannelPipeline pipeline);
 
     /** Buffers the request that has position {@code index} on this connection. */
-    abstract void bufferRequest(long index, ApiRequest request);
+    abstract void bufferRequest(long index, Operation operation);
+
+    abstract void bufferBatch(long firstIndex, List<? extends Operation> operations);
+
+    abstract boolean hasBufferedRequests();
 
     abstract void writeBufferedRequests(Channel connectedChannel);
 
     final void openChannel(EventLoop eventLoop, @Nullable SslContext sslContext) {
-        String host = node.url().getHost();
-        int port = node.getPort();
-        ChannelFuture future = new Bootstrap()
-                .group(eventLoop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.TCP_NODELAY, true)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel newChannel) {
-                        if (sslContext != null) {
-                            newChannel.pipeline().addLast(sslContext.newHandler(newChannel.alloc(), host, port));
-                        }
-                        addHandlers(newChannel.pipeline());
-                        newChannel.pipeline().addLast(new LifecycleHandler());
-                    }
-                })
-                .connect(host, port);
-        channel = future.channel();
-        // Deferred, because a connect can fail before the caller has added its first operation.
-        var _ = future.channel().closeFuture().addListener(_ -> eventLoop.execute(this::close));
+        channel = NodeChannels.openChannel(
+                eventLoop,
+                node,
+                sslContext,
+                pipeline -> {
+                    addHandlers(pipeline);
+                    pipeline.addLast(new LifecycleHandler());
+                },
+                this::close);
     }
 
     final void writeOperation(Operation operation) {
-        bufferRequest(outstanding.addOperation(operation), operation.getRequest());
+        bufferRequest(outstanding.addOperation(operation), operation);
     }
 
-    final void flushRequests() {
+    final void writeBatch(List<? extends Operation> operations) {
+        long lastIndex = 0;
+        for (Operation operation : operations) {
+            lastIndex = outstanding.addOperation(operation);
+        }
+        bufferBatch(lastIndex - operations.size() + 1, operations);
+    }
+
+    /** Returns false if requests remain for a later flush. */
+    final boolean flushRequests() {
         if (connected && !closed && channel != null) {
             writeBufferedRequests(channel);
         }
+        return closed || !hasBufferedRequests();
+    }
+
+    final Node getNode() {
+        return node;
+    }
+
+    final boolean isIdleSince(long nanos) {
+        return outstanding.getOldest() == null && lastResultNanos - nanos < 0;
     }
 
     final boolean isClosed() {
@@ -104,9 +110,7 @@ abstract class Connection {
 
     final void close() {
         closed = true;
-        if (channel != null) {
-            var _ = channel.close();
-        }
+        NodeChannels.closeChannel(channel);
         long nowNanos = System.nanoTime();
         var noResponse = new Result();
         for (Operation operation = outstanding.removeOldest();

@@ -1,14 +1,15 @@
 package io.sagaledger.bench.client;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminClient.Readiness;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -28,115 +29,139 @@ public final class FailoverClient {
     /** After a longer gap between flushes, answers may be waiting unread in the sockets. */
     private static final long MAX_FLUSH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Routing by shard gives every node of a site requests in each flush. In a larger site they wait for a later flush. */
-    private static final int MAX_ROUTED_WRITES_PER_FLUSH = 3;
+    private static final long TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private record Retry(long dueNanos, Operation operation) {}
 
-    private final EventLoop eventLoop;
-    private final ClientConfig config;
     private final long operationTimeoutNanos;
     private final BiConsumer<Node, Readiness> failureSink;
+    private final Consumer<FailoverClient> activationListener;
     private final NodeSelector selector;
     private final Consumer<String> violationSink;
-    private final @Nullable SslContext sslContext;
     private final HistoryFile.@Nullable Recorder history;
-    private final @Nullable Connection[] connections;
-    private final int flushesPerWrite;
+    private final ConnectionPool connections;
     private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
 
     /** The retries that are due at the next flush. A retry storm has too many for a priority queue. */
-    private final Queue<Operation> immediateRetries = new ArrayDeque<>();
+    private final Queue<Operation> dueRetries = new ArrayDeque<>();
 
-    private long lastFlushNanos = System.nanoTime();
+    private long lastFlushNanos;
+    private long nextTimeoutCheckNanos = System.nanoTime();
     private int outstandingCount;
-    private long flushCount;
+    private boolean active;
 
+    /** After a call of {@code activationListener}, the client must be flushed until {@link #flushConnections} returns true. */
     public FailoverClient(
-            EventLoop eventLoop, ClientContext context, ClientConfig config, BiConsumer<Node, Readiness> failureSink) {
-        this.eventLoop = eventLoop;
-        this.config = config;
+            EventLoop eventLoop,
+            ClientContext context,
+            ClientConfig config,
+            BiConsumer<Node, Readiness> failureSink,
+            Consumer<FailoverClient> activationListener) {
         operationTimeoutNanos = config.operationTimeout().toNanos();
         this.failureSink = failureSink;
+        this.activationListener = activationListener;
         violationSink = context.violationSink();
         selector = new NodeSelector(
-                context.cluster().getSites(), context.health(), context.homeSiteIndex(), context.shards());
-        int nodesPerSite = context.cluster().getSites().getFirst().size();
-        flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
-        sslContext = context.cluster()
-                .createSslContext(
-                        config.protocol() == Protocol.HTTP2
-                                ? ApplicationProtocolNames.HTTP_2
-                                : ApplicationProtocolNames.HTTP_1_1);
+                context.cluster().getSites(),
+                context.health(),
+                Objects.requireNonNullElse(config.affinity(), new Affinity(context.homeSiteIndex(), List.of())),
+                context.shards());
         HistoryFile historyFile = context.history();
         history = historyFile == null ? null : historyFile.new Recorder();
-        connections = new Connection[context.cluster().getNodes().size()];
+        connections = new ConnectionPool(eventLoop, context, config, new ConnectionListener());
     }
 
     /** Buffers the operation until the next {@link #flushConnections}. */
     public void submitOperation(Operation operation, long nowNanos) {
-        if (outstandingCount >= MAX_OUTSTANDING_OPERATIONS) {
+        if (addOutstanding(1, nowNanos)) {
+            startAttempt(operation, nowNanos);
+        } else {
             operation.onResult(new Result(), nowNanos);
-            return;
         }
-        outstandingCount++;
-        startAttempt(operation, nowNanos);
     }
 
-    /** Starts the retries that are due, writes buffered requests and closes connections that timed out. */
-    public void flushConnections(long nowNanos) {
-        while (!immediateRetries.isEmpty()) {
-            startAttempt(immediateRetries.remove(), nowNanos);
+    /** Like {@link #submitOperation}, as one {@code /v1/batch} request. */
+    public void submitBatch(List<? extends Operation> operations, long nowNanos) {
+        if (addOutstanding(operations.size(), nowNanos)) {
+            startBatchAttempt(operations, nowNanos);
+        } else {
+            operations.forEach(operation -> operation.onResult(new Result(), nowNanos));
         }
+    }
+
+    /** Starts the retries that are due, writes buffered requests and closes connections that timed out. Returns true if nothing is outstanding. */
+    public boolean flushConnections(long nowNanos) {
         while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
-            startAttempt(retries.remove().operation(), nowNanos);
+            dueRetries.add(retries.remove().operation());
         }
-        boolean eventLoopStalled = nowNanos - lastFlushNanos > MAX_FLUSH_GAP_NANOS;
-        long silenceTimeoutNanos = eventLoopStalled
-                ? operationTimeoutNanos
-                : config.silenceTimeout().toNanos();
+        while (!dueRetries.isEmpty()) {
+            startRetry(dueRetries.remove(), nowNanos);
+        }
+        if (nowNanos - nextTimeoutCheckNanos >= 0) {
+            nextTimeoutCheckNanos = nowNanos + TIMEOUT_CHECK_INTERVAL_NANOS;
+            connections.closeExpiredConnections(nowNanos, nowNanos - lastFlushNanos > MAX_FLUSH_GAP_NANOS);
+        }
         lastFlushNanos = nowNanos;
-        flushCount++;
-        for (int nodeIndex = 0; nodeIndex < connections.length; nodeIndex++) {
-            Connection connection = connections[nodeIndex];
-            if (connection != null && connection.hasTimedOut(nowNanos, silenceTimeoutNanos, operationTimeoutNanos)) {
-                connection.close();
-            } else if (connection != null && (flushCount + nodeIndex) % flushesPerWrite == 0) {
-                connection.flushRequests();
-            }
-        }
+        connections.flushConnections();
         selector.rotateNodes();
         if (history != null) {
             history.flush();
         }
+        active = outstandingCount > 0;
+        return !active;
     }
 
     public int getOutstandingCount() {
         return outstandingCount;
     }
 
+    private boolean addOutstanding(int operationCount, long nowNanos) {
+        if (outstandingCount >= MAX_OUTSTANDING_OPERATIONS) {
+            return false;
+        }
+        outstandingCount += operationCount;
+        if (!active) {
+            active = true;
+            lastFlushNanos = nowNanos;
+            activationListener.accept(this);
+        }
+        return true;
+    }
+
+    /** The lines of a failed batch request fail together, and are sent again as one request. */
+    private void startRetry(Operation first, long nowNanos) {
+        if (first.getMaxBatchSize() == 1) {
+            startAttempt(first, nowNanos);
+            return;
+        }
+        List<Operation> batch = new ArrayList<>(List.of(first));
+        while (batch.size() < first.getMaxBatchSize()
+                && !dueRetries.isEmpty()
+                && dueRetries.element().getMaxBatchSize() > 1
+                && dueRetries.element().lastSiteIndex == first.lastSiteIndex) {
+            batch.add(dueRetries.remove());
+        }
+        startBatchAttempt(batch, nowNanos);
+    }
+
     private void startAttempt(Operation operation, long nowNanos) {
+        Node node = selectNode(operation);
+        operation.recordAttempt(node.siteIndex(), nowNanos);
+        connections.acquireConnection(node).writeOperation(operation);
+    }
+
+    private void startBatchAttempt(List<? extends Operation> operations, long nowNanos) {
+        Node node = selectNode(operations.getFirst());
+        operations.forEach(operation -> operation.recordAttempt(node.siteIndex(), nowNanos));
+        connections.acquireConnection(node).writeBatch(operations);
+    }
+
+    private Node selectNode(Operation operation) {
         int pinnedSiteIndex = operation.getPinnedSiteIndex();
         Node selected = pinnedSiteIndex == Operation.ANY_SITE
                 ? selector.selectNode(operation.lastSiteIndex)
                 : selector.selectNodeInSite(pinnedSiteIndex);
-        Node node = selector.preferReplica(selected, operation.getRequest());
-        operation.attemptStartNanos = nowNanos;
-        operation.lastSiteIndex = node.siteIndex();
-        getConnection(node).writeOperation(operation);
-    }
-
-    private Connection getConnection(Node node) {
-        Connection connection = connections[node.index()];
-        if (connection == null || connection.isClosed()) {
-            connection = switch (config.protocol()) {
-                case BATCH -> new BatchConnection(node, config, history != null, new ConnectionListener());
-                case HTTP2 -> new Http2Connection(node, config, new ConnectionListener());
-            };
-            connections[node.index()] = connection;
-            connection.openChannel(eventLoop, sslContext);
-        }
-        return connection;
+        return selector.preferReplica(selected, operation.getRequest());
     }
 
     /** Returns false if the operation gets no further attempt. */
@@ -149,7 +174,7 @@ public final class FailoverClient {
             return canRetry
                     && delayNanos != Operation.NO_RETRY
                     && (delayNanos == 0
-                            ? immediateRetries.add(operation)
+                            ? dueRetries.add(operation)
                             : retries.add(new Retry(nowNanos + delayNanos, operation)));
         }
         operation.mayHaveEffect |= status != Result.NO_QUORUM;

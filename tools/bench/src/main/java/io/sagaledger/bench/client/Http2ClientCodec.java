@@ -1,8 +1,8 @@
 package io.sagaledger.bench.client;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -11,22 +11,18 @@ import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
-import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The client side of HTTP/2 for small requests, on Netty's frame reader and HPACK encoder. It keeps no state per open stream, and
+ * The client side of HTTP/2 for small requests, on Netty's frame reader and HPACK encoder. It keeps one map entry per open stream, and
  * writes all requests of a flush to one buffer. Netty's connection handler made the generator slower than the nodes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -40,29 +36,27 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
     private static final Http2Flags END_HEADERS_AND_STREAM =
             new Http2Flags().endOfHeaders(true).endOfStream(true);
     private static final Http2Flags END_STREAM = new Http2Flags().endOfStream(true);
-    private static final byte[] EMPTY_BODY = {};
 
     interface ResponseListener {
-        /** {@code status} is {@link Result#NO_RESPONSE} if the server has reset the stream. */
-        void onResponse(int streamId, int status, byte[] body);
+        /** The status of {@code exchange} is set before the first call. */
+        void onContent(HttpExchange exchange, ByteBuf content, boolean endOfStream);
+
+        void onReset(HttpExchange exchange);
 
         void onGoAway();
     }
-
-    private record PartialResponse(int status, byte[] body) {}
 
     private final ResponseListener listener;
     private final DefaultHttp2HeadersEncoder headersEncoder = new DefaultHttp2HeadersEncoder();
     private final DefaultHttp2FrameWriter controlWriter = new DefaultHttp2FrameWriter(headersEncoder);
     private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
     private final FrameListener frameListener = new FrameListener();
-    private final IntObjectMap<PartialResponse> partialResponses = new IntObjectHashMap<>();
+    private final IntObjectHashMap<HttpExchange> exchangesByStream = new IntObjectHashMap<>();
     private final ByteBuf requestFrames = Unpooled.buffer();
 
     /** 0 until the server's settings arrive. */
     private long maxStreamCount;
 
-    private long openStreamCount;
     private long sendWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int unacknowledgedBytes;
 
@@ -72,11 +66,13 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
 
     /** Returns whether the server's limits allow another request. */
     boolean canOpenStream() {
-        return openStreamCount < maxStreamCount && sendWindowBytes >= MAX_FRAME_BYTES;
+        return exchangesByStream.size() < maxStreamCount && sendWindowBytes >= MAX_FRAME_BYTES;
     }
 
     /** Drains {@code body}, which may be empty. Call {@link #drainRequests} before the channel reads again. */
-    void encodeRequest(int streamId, Http2Headers headers, JsonBuffer body) throws Http2Exception, IOException {
+    void encodeRequest(HttpExchange exchange, Http2Headers headers, JsonBuffer body) throws Http2Exception {
+        // A client's stream ids are odd and ascending.
+        int streamId = Math.toIntExact(2 * exchange.firstIndex + 1);
         int bodyLength = body.getLength();
         int start = requestFrames.writerIndex();
         Http2CodecUtil.writeFrameHeader(
@@ -89,9 +85,9 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
         requestFrames.setMedium(start, requestFrames.writerIndex() - start - Http2CodecUtil.FRAME_HEADER_LENGTH);
         if (bodyLength > 0) {
             Http2CodecUtil.writeFrameHeader(requestFrames, bodyLength, Http2FrameTypes.DATA, END_STREAM, streamId);
-            body.drainTo(new ByteBufOutputStream(requestFrames));
+            body.drainTo(requestFrames);
         }
-        openStreamCount++;
+        exchangesByStream.put(streamId, exchange);
         sendWindowBytes -= bodyLength;
     }
 
@@ -119,13 +115,8 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
         reader.readFrame(context, input, frameListener);
     }
 
-    private void updateResponse(int streamId, int status, byte[] body, boolean endOfStream) {
-        if (endOfStream) {
-            openStreamCount--;
-            listener.onResponse(streamId, status, body);
-        } else {
-            partialResponses.put(streamId, new PartialResponse(status, body));
-        }
+    private @Nullable HttpExchange findExchange(int streamId, boolean endOfStream) {
+        return endOfStream ? exchangesByStream.remove(streamId) : exchangesByStream.get(streamId);
     }
 
     private final class FrameListener extends Http2FrameAdapter {
@@ -154,8 +145,13 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) {
-            updateResponse(
-                    streamId, HttpResponseStatus.parseLine(headers.status()).code(), EMPTY_BODY, endOfStream);
+            HttpExchange exchange = findExchange(streamId, endOfStream);
+            if (exchange != null) {
+                exchange.status = HttpResponseStatus.parseLine(headers.status()).code();
+                if (endOfStream) {
+                    listener.onContent(exchange, Unpooled.EMPTY_BUFFER, true);
+                }
+            }
         }
 
         @Override
@@ -168,21 +164,18 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
                 context.flush();
                 unacknowledgedBytes = 0;
             }
-            PartialResponse response = partialResponses.remove(streamId);
-            if (response != null) {
-                byte[] longerBody = Arrays.copyOf(response.body(), response.body().length + byteCount);
-                data.getBytes(data.readerIndex(), longerBody, response.body().length, byteCount);
-                updateResponse(streamId, response.status(), longerBody, endOfStream);
+            HttpExchange exchange = findExchange(streamId, endOfStream);
+            if (exchange != null) {
+                listener.onContent(exchange, data, endOfStream);
             }
             return byteCount + padding;
         }
 
-        /** NO_ERROR follows a complete response, which has already ended the stream. */
         @Override
         public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-            if (errorCode != Http2Error.NO_ERROR.code()) {
-                partialResponses.remove(streamId);
-                updateResponse(streamId, Result.NO_RESPONSE, EMPTY_BODY, true);
+            HttpExchange exchange = findExchange(streamId, true);
+            if (exchange != null) {
+                listener.onReset(exchange);
             }
         }
 

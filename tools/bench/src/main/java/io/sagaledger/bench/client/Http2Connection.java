@@ -1,25 +1,24 @@
 package io.sagaledger.bench.client;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
-import java.util.ArrayDeque;
 
-/** Sends each operation as its own HTTP/2 stream. A request beyond the server's limits waits for a later flush. */
-final class Http2Connection extends Connection implements Http2ClientCodec.ResponseListener {
-    private record BufferedRequest(int streamId, ApiRequest request) {}
-
-    private final JsonBuffer body = new JsonBuffer();
-    private final Http2RequestEncoder encoder;
+/** Sends each request as its own HTTP/2 stream. A request beyond the server's limits waits for a later flush. */
+final class Http2Connection extends ExchangeConnection implements Http2ClientCodec.ResponseListener {
+    private final AsciiString scheme;
     private final Http2ClientCodec codec = new Http2ClientCodec(this);
-    private final ArrayDeque<BufferedRequest> bufferedRequests = new ArrayDeque<>();
 
-    Http2Connection(Node node, ClientConfig config, Listener listener) {
-        super(node, listener);
-        encoder = new Http2RequestEncoder(node.url(), config.token(), body);
+    Http2Connection(Node node, ClientConfig config, boolean keepRawBody, Listener listener) {
+        super(node, config, keepRawBody, listener);
+        scheme = AsciiString.of(node.url().getScheme());
     }
 
     @Override
@@ -28,41 +27,56 @@ final class Http2Connection extends Connection implements Http2ClientCodec.Respo
     }
 
     @Override
-    void bufferRequest(long index, ApiRequest request) {
-        // A client's stream ids are the odd numbers, in order.
-        bufferedRequests.add(new BufferedRequest(Math.toIntExact(2 * index + 1), request));
-    }
-
-    @Override
     void writeBufferedRequests(Channel connectedChannel) {
-        if (bufferedRequests.isEmpty() || !codec.canOpenStream()) {
+        if (!codec.canOpenStream()) {
             return;
         }
         try {
-            while (!bufferedRequests.isEmpty() && codec.canOpenStream()) {
-                BufferedRequest buffered = bufferedRequests.remove();
-                Http2Headers headers = encoder.encodeRequest(buffered.request());
-                codec.encodeRequest(buffered.streamId(), headers, body);
+            while (!bufferedExchanges.isEmpty() && codec.canOpenStream()) {
+                HttpExchange exchange = bufferedExchanges.remove();
+                requestBuilder.buildRequest(exchange);
+                codec.encodeRequest(exchange, createHeaders(exchange), requestBuilder.getBody());
             }
             var _ = connectedChannel.writeAndFlush(codec.drainRequests(connectedChannel.alloc()));
-        } catch (Http2Exception | IOException exception) {
+        } catch (Http2Exception exception) {
             closeAfterFailure(exception);
         }
     }
 
     @Override
-    public void onResponse(int streamId, int status, byte[] responseBody) {
+    public void onContent(HttpExchange exchange, ByteBuf content, boolean endOfStream) {
         try {
-            Result result =
-                    status == Result.NO_RESPONSE ? new Result() : ResultParser.parseResponse(status, responseBody);
-            deliverResult(streamId / 2, result, System.nanoTime());
+            readContent(exchange, content, endOfStream);
         } catch (IOException | RuntimeException exception) {
             closeAfterFailure(exception);
         }
     }
 
     @Override
+    public void onReset(HttpExchange exchange) {
+        deliverToAll(exchange, new Result(), System.nanoTime());
+    }
+
+    @Override
     public void onGoAway() {
         close();
+    }
+
+    private Http2Headers createHeaders(HttpExchange exchange) {
+        Http2Headers headers = new DefaultHttp2Headers(false)
+                .method(requestBuilder.getMethod().asciiName())
+                .scheme(scheme)
+                .authority(authority)
+                .path(requestBuilder.getPath().toString())
+                .add(HttpHeaderNames.AUTHORIZATION, authorization);
+        if (requestBuilder.hasBody()) {
+            headers.add(HttpHeaderNames.CONTENT_TYPE, requestBuilder.getContentType());
+        }
+        if (exchange.isBatch()) {
+            headers.addInt(
+                    HttpHeaderNames.CONTENT_LENGTH, requestBuilder.getBody().getLength());
+        }
+        AsciiString key = requestBuilder.getIdempotencyKey();
+        return key == null ? headers : headers.add(HttpRequestBuilder.IDEMPOTENCY_KEY, key);
     }
 }

@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /** A reusable byte array into which JSON objects are written without allocation. Field names must be ASCII. */
 public final class JsonBuffer {
-    private static final int INITIAL_CAPACITY_BYTES = 4096;
+    private static final int INITIAL_CAPACITY_BYTES = 256;
     private static final int MAX_LONG_CHARACTERS = 20;
 
     private byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
@@ -68,9 +68,14 @@ public final class JsonBuffer {
     }
 
     ByteBuf drainToByteBuf(ByteBufAllocator allocator) {
-        ByteBuf buffer = allocator.ioBuffer(length).writeBytes(bytes, 0, length);
-        length = 0;
+        ByteBuf buffer = allocator.ioBuffer(length);
+        drainTo(buffer);
         return buffer;
+    }
+
+    void drainTo(ByteBuf output) {
+        output.writeBytes(bytes, 0, length);
+        length = 0;
     }
 
     void drainTo(OutputStream output) throws IOException {

@@ -1,9 +1,11 @@
 package io.sagaledger.bench.client;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -14,9 +16,12 @@ import java.util.Arrays;
  * Invalid input throws a {@link com.fasterxml.jackson.core.JacksonException}.
  */
 public final class JsonLineReader {
+    static final byte[] NO_BYTES = {};
+
     private static final JsonFactory JSON =
             JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
     private static final int PADDING_BYTES = NameTable.MAX_NAME_BYTES;
+    private static final byte[] LINE_END = {'\n'};
     private static final int MAX_DEPTH = 100;
     private static final int MAX_PLAIN_DIGITS = 18;
     private static final int MAX_QUOTED_BYTES = 40;
@@ -50,6 +55,22 @@ public final class JsonLineReader {
             end--;
         }
         limit = end > start ? end : limit;
+    }
+
+    /** Completes the last line of an input that may lack its line feed. */
+    public void endLine() {
+        if (limit < length) {
+            appendBytes(Unpooled.wrappedBuffer(LINE_END));
+        }
+    }
+
+    /** Removes and returns the bytes that were not read. */
+    byte[] drainUnreadBytes() {
+        byte[] unread = position == length ? NO_BYTES : Arrays.copyOfRange(bytes, position, length);
+        position = 0;
+        limit = 0;
+        length = 0;
+        return unread;
     }
 
     /** Skips blank lines, and returns true if a complete line follows. */
@@ -140,6 +161,17 @@ public final class JsonLineReader {
         } else {
             skipValue(0);
         }
+    }
+
+    /** Consumes the next value, and returns {@link #hashBytes} of its text. */
+    long hashValue() throws IOException {
+        int mark = markToken();
+        skipValue();
+        return hashBytes(bytes, mark, position - mark);
+    }
+
+    public static long hashBytes(byte[] text, int offset, int byteCount) {
+        return Hashing.komihash5_0().hashBytesToLong(text, offset, byteCount);
     }
 
     /** Returns the position of the next token, for {@link #copyBytesFrom}. */

@@ -18,6 +18,7 @@ final class NodeSelector {
 
     private final List<List<Node>> sites;
     private final NodeHealth health;
+    private final Affinity affinity;
     private final int homeSiteIndex;
     private final @Nullable ShardDirectory shards;
     private final int[] nextNodeIndexBySite;
@@ -26,11 +27,12 @@ final class NodeSelector {
     private @Nullable Node currentNode;
     private int consecutiveCount;
 
-    /** A {@code homeSiteIndex} other than {@link Operation#ANY_SITE} gets all traffic while it is healthy. */
-    NodeSelector(List<List<Node>> sites, NodeHealth health, int homeSiteIndex, @Nullable ShardDirectory shards) {
+    /** The site of {@code affinity} may be {@link Operation#ANY_SITE}. */
+    NodeSelector(List<List<Node>> sites, NodeHealth health, Affinity affinity, @Nullable ShardDirectory shards) {
         this.sites = sites;
         this.health = health;
-        this.homeSiteIndex = homeSiteIndex;
+        this.affinity = affinity;
+        homeSiteIndex = affinity.siteIndex();
         this.shards = shards;
         nextNodeIndexBySite = new int[sites.size()];
         currentNodeBySite = new Node[sites.size()];
@@ -78,6 +80,10 @@ final class NodeSelector {
     }
 
     private Node selectNodeInNextSite(int excludedSiteIndex) {
+        Node preferred = affinity.findReadyNode(health, excludedSiteIndex);
+        if (preferred != null) {
+            return preferred;
+        }
         if (homeSiteIndex != Operation.ANY_SITE
                 && homeSiteIndex != excludedSiteIndex
                 && health.isReady(selectNodeInSite(homeSiteIndex))) {

@@ -9,6 +9,7 @@ public abstract class Operation {
     private final long scheduledNanos;
 
     long attemptStartNanos;
+    int firstSiteIndex = ANY_SITE;
     int lastSiteIndex = ANY_SITE;
     boolean mayHaveEffect;
 
@@ -30,6 +31,11 @@ public abstract class Operation {
         return ANY_SITE;
     }
 
+    /** Returns the most operations like this one that a retry may send as one batch request. */
+    protected int getMaxBatchSize() {
+        return 1;
+    }
+
     /** Reads a field of each object that {@link #onResult} needs, and returns a value that depends on all of them. */
     protected long prefetchState() {
         return scheduledNanos;
@@ -43,6 +49,11 @@ public abstract class Operation {
         return scheduledNanos;
     }
 
+    /** Returns the site of the first attempt. */
+    protected final int getFirstSiteIndex() {
+        return firstSiteIndex;
+    }
+
     protected final long getAttemptStartNanos() {
         return attemptStartNanos;
     }
@@ -50,5 +61,11 @@ public abstract class Operation {
     /** Returns true if some attempt got a 504 or no answer. A later refusal does not resolve that attempt. */
     protected final boolean mayHaveEffect() {
         return mayHaveEffect;
+    }
+
+    final void recordAttempt(int siteIndex, long nowNanos) {
+        attemptStartNanos = nowNanos;
+        firstSiteIndex = lastSiteIndex == ANY_SITE ? siteIndex : firstSiteIndex;
+        lastSiteIndex = siteIndex;
     }
 }

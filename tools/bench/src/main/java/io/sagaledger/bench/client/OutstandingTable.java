@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The unanswered operations of one connection, in a ring buffer indexed by their position on the connection. */
 final class OutstandingTable {
-    private static final int INITIAL_CAPACITY = 1024;
+    private static final int INITIAL_CAPACITY = 16;
 
     private @Nullable Operation[] slots = new Operation[INITIAL_CAPACITY];
     /** The index of the oldest unanswered operation, or {@code nextIndex} if there is none. */

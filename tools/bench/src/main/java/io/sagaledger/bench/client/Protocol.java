@@ -7,7 +7,9 @@ public enum Protocol {
     /** Lines of one long-lived, full-duplex {@code /v1/batch} request over HTTP/1.1. */
     BATCH,
     /** One HTTP/2 request per operation. */
-    HTTP2;
+    HTTP2,
+    /** One HTTP/1.1 request per operation, with as many connections as requests are open. */
+    HTTP1;
 
     @Override
     public String toString() {

@@ -27,6 +27,19 @@ public final class Result {
     public long amount;
     public long fee;
     public long capturedAmount;
+    public String reasonCode = "";
+    public String reference = "";
+
+    /** {@link JsonLineReader#hashBytes} of the metadata's JSON text. */
+    public long metadataHash;
+
+    /** The type and the epoch are only set for a request or notice to a bank. */
+    public MessageType type = MessageType.NONE;
+
+    public long epoch;
+
+    /** Only set for the first line of a message stream, and for the answer to an acknowledgement. */
+    public String streamId = "";
     /** The step times are only set for a transfer with steps. */
     public String firstStepTime = "";
 
@@ -60,6 +73,10 @@ public final class Result {
 
     @Override
     public String toString() {
+        if (type != MessageType.NONE) {
+            return "type=%s id=%s epoch=%d payer=%d payee=%d amount=%d"
+                    .formatted(type, transferId, epoch, payer, payee, amount);
+        }
         if (status != OK) {
             return "status=%d code=%s detail=%s".formatted(status, code, detail);
         }

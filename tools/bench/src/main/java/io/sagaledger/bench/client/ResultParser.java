@@ -1,6 +1,5 @@
 package io.sagaledger.bench.client;
 
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 
 /** Reads responses in one streaming pass. Values that no check uses are validated without being decoded. */
@@ -27,12 +26,20 @@ public final class ResultParser {
         ENTRIES,
         NEXT_CURSOR,
         CODE,
-        DETAIL
+        DETAIL,
+        REASON_CODE,
+        REFERENCE,
+        METADATA,
+        TYPE,
+        TRANSFER_ID,
+        EPOCH,
+        STREAM,
+        ERROR
     }
 
     private static final NameTable<Field> FIELDS = new NameTable<>(Field.OTHER);
     private static final NameTable<SagaState> STATES = new NameTable<>(SagaState.NONE);
-    private static final byte[] LINE_END = {'\n'};
+    private static final NameTable<MessageType> MESSAGE_TYPES = new NameTable<>(MessageType.NONE);
 
     private ResultParser() {}
 
@@ -53,16 +60,15 @@ public final class ResultParser {
         return result;
     }
 
-    static Result parseResponse(int status, byte[] body) throws IOException {
+    /** Reads the complete body of a single request's response, which may be empty. */
+    static Result readResponse(int status, JsonLineReader reader, boolean keepRawBody) throws IOException {
         var result = new Result();
         result.status = status;
-        var reader = new JsonLineReader();
-        reader.appendBytes(Unpooled.wrappedBuffer(body));
-        reader.appendBytes(Unpooled.wrappedBuffer(LINE_END));
+        reader.endLine();
         if (reader.hasNextLine()) {
             int mark = reader.markToken();
             readBody(reader, result);
-            result.rawBody = reader.copyBytesFrom(mark);
+            result.rawBody = keepRawBody ? reader.copyBytesFrom(mark) : null;
         }
         return result;
     }
@@ -75,7 +81,7 @@ public final class ResultParser {
                 continue;
             }
             switch (field) {
-                case ID -> readId(reader, result);
+                case ID, TRANSFER_ID -> readId(reader, result);
                 case STATE -> result.state = reader.readConstant(STATES);
                 case REASON -> result.reason = reader.readString();
                 case PAYER -> result.payer = reader.readLong();
@@ -89,6 +95,13 @@ public final class ResultParser {
                 case SEQUENCE -> result.sequence = reader.readLong();
                 case ENTRIES -> readEntries(reader, result);
                 case NEXT_CURSOR -> result.nextCursor = reader.readString();
+                case REASON_CODE -> result.reasonCode = reader.readString();
+                case REFERENCE -> result.reference = reader.readString();
+                case METADATA -> result.metadataHash = reader.hashValue();
+                case TYPE -> result.type = reader.readConstant(MESSAGE_TYPES);
+                case EPOCH -> result.epoch = reader.readLong();
+                case STREAM -> result.streamId = reader.readString();
+                case ERROR -> readBody(reader, result);
                 case CODE -> result.code = reader.readString();
                 case DETAIL -> result.detail = reader.readString();
                 default -> reader.skipValue();

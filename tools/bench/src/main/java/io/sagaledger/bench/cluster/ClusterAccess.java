@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -20,6 +22,7 @@ public final class ClusterAccess {
     private final List<List<Node>> sites;
     private final String operatorToken;
     private final TlsTrust trust;
+    private final Map<String, SslContext> sslContextsByProtocol = new ConcurrentHashMap<>();
 
     /** A null {@code caCertificate} selects the JDK's trust store. */
     public ClusterAccess(List<Node> nodes, String operatorToken, @Nullable Path caCertificate) throws IOException {
@@ -54,10 +57,13 @@ public final class ClusterAccess {
     }
 
     /** Returns a Netty context that negotiates {@code applicationProtocol}, or null if the cluster does not use TLS. */
-    public @Nullable SslContext createSslContext(String applicationProtocol) {
-        if (!nodes.getFirst().usesTls()) {
-            return null;
-        }
+    public @Nullable SslContext getSslContext(String applicationProtocol) {
+        return nodes.getFirst().usesTls()
+                ? sslContextsByProtocol.computeIfAbsent(applicationProtocol, this::createSslContext)
+                : null;
+    }
+
+    private SslContext createSslContext(String applicationProtocol) {
         try {
             return SslContextBuilder.forClient()
                     .trustManager(trust.trustManagers())

@@ -4,9 +4,11 @@ import io.sagaledger.devcluster.LinkCondition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
- * A scheduled fault, with the actions and targets of {@code dev fault}.
+ * A scheduled fault, with the actions and targets of {@code dev fault}, or the silence of a bank of {@code scheme}.
  *
  * @param atSeconds measured from the end of the first warm-up
  */
@@ -16,19 +18,28 @@ public record Fault(double atSeconds, String action, List<String> targets) {
     private static final Set<String> OUTAGE_ACTIONS = Set.of("kill", "power-off", "pause", "partition");
     private static final Set<String> RECOVERY_ACTIONS = Set.of("restart", "resume", "heal");
 
+    private static final Pattern SILENCE = Pattern.compile("silence=(\\d{1,5})");
+
     public Fault {
         if (!Double.isFinite(atSeconds) || atSeconds < 0) {
             throw new IllegalArgumentException("at_s=%s must be a number of at least 0".formatted(atSeconds));
         }
-        if (!ACTIONS.contains(action) && LinkCondition.parseAction(action).isEmpty()) {
-            throw new IllegalArgumentException(
-                    "action=%s is not one of %s, %s".formatted(action, ACTIONS, LinkCondition.ACTIONS));
+        boolean silence = SILENCE.matcher(action).matches();
+        if (!silence
+                && !ACTIONS.contains(action)
+                && LinkCondition.parseAction(action).isEmpty()) {
+            throw new IllegalArgumentException("action=%s is not one of %s, %s, silence=SECONDS"
+                    .formatted(action, ACTIONS, LinkCondition.ACTIONS));
         }
         if (targets.isEmpty() && !action.equals("heal")) {
             throw new IllegalArgumentException("action=%s requires a target".formatted(action));
         }
         for (String target : targets) {
-            if (!target.matches("s\\d+(n\\d+)?")) {
+            if (silence && !target.matches("b[1-9]\\d{0,3}")) {
+                throw new IllegalArgumentException(
+                        "target=%s must be a bank, such as b1 for the largest".formatted(target));
+            }
+            if (!silence && !target.matches("s\\d+(n\\d+)?")) {
                 throw new IllegalArgumentException("target=%s must be a site (s2) or a node (s2n1)".formatted(target));
             }
         }
@@ -54,6 +65,21 @@ public record Fault(double atSeconds, String action, List<String> targets) {
     @Override
     public String toString() {
         return atSeconds + ":" + action + ":" + String.join(",", targets);
+    }
+
+    public boolean silencesBanks() {
+        return SILENCE.matcher(action).matches();
+    }
+
+    public int getSilenceSeconds() {
+        return Integer.parseInt(action.substring(action.indexOf('=') + 1));
+    }
+
+    /** Returns the indexes of the silent banks, from 0 for the largest, or nothing for another fault. */
+    public IntStream getSilentBankIndexes() {
+        return targets.stream()
+                .filter(_ -> silencesBanks())
+                .mapToInt(target -> Integer.parseInt(target.substring(1)) - 1);
     }
 
     public boolean startsOutage() {

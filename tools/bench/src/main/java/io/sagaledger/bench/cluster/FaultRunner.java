@@ -46,8 +46,10 @@ public final class FaultRunner implements AutoCloseable {
     }
 
     public static void checkTargets(List<Fault> faults, ClusterAccess cluster) {
-        for (String target :
-                faults.stream().flatMap(fault -> fault.targets().stream()).toList()) {
+        for (String target : faults.stream()
+                .filter(fault -> !fault.silencesBanks())
+                .flatMap(fault -> fault.targets().stream())
+                .toList()) {
             if (cluster.getNodes().stream()
                     .noneMatch(node -> node.id().equals(target) || node.site().equals(target))) {
                 throw new IllegalArgumentException(
@@ -97,7 +99,10 @@ public final class FaultRunner implements AutoCloseable {
         double atSeconds = clock.toReportSeconds(faultNanos);
         int faultIndex = injectedFaults.size();
         injectedFaults.add(new InjectedFault(atSeconds, fault.action(), fault.targets(), null));
-        cluster.injectFault(fault);
+        // The banks follow their own schedule.
+        if (!fault.silencesBanks()) {
+            cluster.injectFault(fault);
+        }
         if (fault.endsOutage()) {
             var _ = executor.submit(() -> {
                 waitUntilReady(fault);

@@ -23,7 +23,7 @@ public record Node(int index, String id, int siteIndex, String site, URI url) {
         return "https".equals(url.getScheme());
     }
 
-    boolean isTargetOf(Fault fault) {
+    public boolean isTargetOf(Fault fault) {
         return fault.targets().contains(id) || fault.targets().contains(site);
     }
 }

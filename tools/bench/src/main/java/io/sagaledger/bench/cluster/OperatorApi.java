@@ -17,6 +17,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls, as the operator, to the endpoints that are not part of the load. Thread-safe. */
@@ -33,6 +40,14 @@ public final class OperatorApi implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int MAX_CONCURRENT_CALLS = 64;
+
+    /** One of several blocking calls. */
+    @FunctionalInterface
+    public interface IndexedCall<T> {
+        T call(int index) throws IOException, InterruptedException;
+    }
 
     public record Credentials(String token, String signingSecret) {}
 
@@ -51,10 +66,36 @@ public final class OperatorApi implements AutoCloseable {
                 .withSslContext(cluster.getJdkSslContext()));
     }
 
+    /** Returns the results of the indexes below {@code callCount} in order, or throws the first failure in that order. */
+    public static <T> List<T> callConcurrently(int callCount, IndexedCall<T> call)
+            throws IOException, InterruptedException {
+        ExecutorService executor = Executors.newFixedThreadPool(
+                MAX_CONCURRENT_CALLS, Thread.ofVirtual().factory());
+        try {
+            List<Future<T>> futures = IntStream.range(0, callCount)
+                    .mapToObj(index -> executor.submit(() -> call.call(index)))
+                    .toList();
+            List<T> results = new ArrayList<>();
+            for (Future<T> future : futures) {
+                results.add(future.get());
+            }
+            return results;
+        } catch (ExecutionException exception) {
+            throw new IOException(Objects.requireNonNull(exception.getCause()).getMessage(), exception);
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
     /** Creates the participant, or removes its approval endpoint if it exists, and issues a token. */
     public Credentials createParticipant(String name) throws IOException, InterruptedException {
+        return createParticipant(name, JsonNodeFactory.instance.objectNode().putNull("approval_url"));
+    }
+
+    /** Creates the participant if it is missing, applies {@code settings}, and issues a token. */
+    public Credentials createParticipant(String name, ObjectNode settings) throws IOException, InterruptedException {
         String signingSecret =
-                putParticipant(name, null, false).path("signing_secret").asText();
+                putParticipant(name, settings).path("signing_secret").asText();
         return new Credentials(
                 callAnyNode("POST", "/v1/participants/" + name + "/tokens", null)
                         .path("token")
@@ -65,15 +106,28 @@ public final class OperatorApi implements AutoCloseable {
     /** Sets the approval URL, and if {@code approvesCredits} the credit approval URL too. A null {@code url} removes them. */
     public void setApprovalUrls(String participant, @Nullable String url, boolean approvesCredits)
             throws IOException, InterruptedException {
-        putParticipant(participant, url, approvesCredits);
+        ObjectNode settings = JsonNodeFactory.instance.objectNode().put("approval_url", url);
+        putParticipant(participant, approvesCredits ? settings.put("credit_approval_url", url) : settings);
     }
 
-    /** Sends a tree, because the serializer omits a null value of a map, and an omitted URL is unchanged. */
-    private JsonNode putParticipant(String name, @Nullable String url, boolean approvesCredits)
-            throws IOException, InterruptedException {
-        ObjectNode body = JsonNodeFactory.instance.objectNode().put("approval_url", url);
-        return callAnyNode(
-                "PUT", "/v1/participants/" + name, approvesCredits ? body.put("credit_approval_url", url) : body);
+    /** Takes a tree, because the serializer omits a null value of a map, and an omitted setting is unchanged. */
+    public JsonNode putParticipant(String name, ObjectNode settings) throws IOException, InterruptedException {
+        return callAnyNode("PUT", "/v1/participants/" + name, settings);
+    }
+
+    void createAccountWithLimit(long accountId, String currency, long limit) throws IOException, InterruptedException {
+        callAnyNode(
+                "POST",
+                "/v1/accounts",
+                Map.of("id", accountId, "currency", currency, "limits", Map.of("per_transfer", limit)));
+    }
+
+    /** Returns nothing if the account does not exist. */
+    OptionalLong findAccountLimit(long accountId) throws IOException, InterruptedException {
+        // As a batch line, a 404 is a result instead of an exception.
+        JsonNode limit = callAnyNode("POST", "/v1/batch", Map.of("op", "get_account", "id", accountId))
+                .at("/body/limits/per_transfer");
+        return limit.isNumber() ? OptionalLong.of(limit.asLong()) : OptionalLong.empty();
     }
 
     /** Has no effect on a code of ISO 4217. */

@@ -2,6 +2,7 @@ package io.sagaledger.bench.load;
 
 import io.sagaledger.bench.metrics.RunClock;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /** Send times that depend on the phases alone, and never on the cluster's answers. */
 public final class ArrivalSchedule {
@@ -11,6 +12,7 @@ public final class ArrivalSchedule {
     private final RunClock clock;
     private final double[] arrivalsBySecond;
     private final Phase[] phasesBySecond;
+    private final DoubleSupplier gapSupplier;
     private int secondIndex;
     /** The position of the next arrival among the arrivals of {@code secondIndex}. Fractions carry over. */
     private double position;
@@ -19,7 +21,13 @@ public final class ArrivalSchedule {
 
     /** Schedules the fraction {@code share} of each phase's rate. */
     public ArrivalSchedule(List<Phase> phases, double share, RunClock clock) {
+        this(phases, share, clock, () -> 1);
+    }
+
+    /** {@code gapSupplier} gives each interval between two arrivals, as a multiple of the mean interval. */
+    public ArrivalSchedule(List<Phase> phases, double share, RunClock clock, DoubleSupplier gapSupplier) {
         this.clock = clock;
+        this.gapSupplier = gapSupplier;
         arrivalsBySecond = new double[phases.getLast().endSecond()];
         phasesBySecond = new Phase[arrivalsBySecond.length];
         double previousRate = 0;
@@ -41,7 +49,7 @@ public final class ArrivalSchedule {
     /** Returns the next send time and moves past it. */
     public long removeNext() {
         long scheduledNanos = nextNanos;
-        position++;
+        position += gapSupplier.getAsDouble();
         updateNextNanos();
         return scheduledNanos;
     }

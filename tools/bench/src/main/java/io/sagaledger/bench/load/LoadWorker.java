@@ -1,20 +1,28 @@
 package io.sagaledger.bench.load;
 
 import io.netty.channel.EventLoop;
+import io.sagaledger.bench.client.Affinity;
 import io.sagaledger.bench.client.ClientConfig;
 import io.sagaledger.bench.client.ClientContext;
 import io.sagaledger.bench.client.FailoverClient;
+import io.sagaledger.bench.client.LineStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Advances activities and flushes their clients on one event loop, at each tick. */
 public final class LoadWorker {
     private final EventLoop eventLoop;
     private final ClientContext context;
-    private final List<FailoverClient> clients = new CopyOnWriteArrayList<>();
+
+    /** Those with outstanding operations. Most of thousands of banks have none. */
+    private final Queue<FailoverClient> activeClients = new ArrayDeque<>();
+
+    private final List<LongConsumer> tickListeners = new ArrayList<>();
     private final List<Activity> activities = new ArrayList<>();
     private final List<CompletableFuture<@Nullable Void>> idleFutures = new ArrayList<>();
     private final FailoverClient bulkClient;
@@ -42,17 +50,21 @@ public final class LoadWorker {
     }
 
     public FailoverClient createClient(ClientConfig config) {
-        return addClient(new FailoverClient(eventLoop, context, config, context.health()::markFailed));
+        return new FailoverClient(eventLoop, context, config, context.health()::markFailed, activeClients::add);
     }
 
     /** Creates a client whose timeouts do not make the other clients avoid a node. */
     public FailoverClient createIsolatedClient(ClientConfig config) {
-        return addClient(new FailoverClient(eventLoop, context, config, (_, _) -> {}));
+        return new FailoverClient(eventLoop, context, config, (_, _) -> {}, activeClients::add);
     }
 
-    private FailoverClient addClient(FailoverClient client) {
-        clients.add(client);
-        return client;
+    public LineStream createStream(String token, Affinity affinity, LineStream.Listener listener) {
+        return new LineStream(eventLoop, context, token, affinity, listener);
+    }
+
+    /** Runs {@code task} at every tick from now on, before the clients are flushed. Unlike an activity, it leaves the worker idle. */
+    public void addTickListener(LongConsumer task) {
+        eventLoop.execute(() -> tickListeners.add(task));
     }
 
     /** Returns a future that completes when this worker has no activity and no outstanding operation. */
@@ -69,12 +81,14 @@ public final class LoadWorker {
         try {
             long nowNanos = System.nanoTime();
             activities.removeIf(activity -> activity.advanceTo(nowNanos));
-            int outstandingCount = 0;
-            for (FailoverClient client : clients) {
-                client.flushConnections(nowNanos);
-                outstandingCount += client.getOutstandingCount();
+            tickListeners.forEach(listener -> listener.accept(nowNanos));
+            for (int count = activeClients.size(); count > 0; count--) {
+                FailoverClient client = activeClients.remove();
+                if (!client.flushConnections(nowNanos)) {
+                    activeClients.add(client);
+                }
             }
-            if (activities.isEmpty() && outstandingCount == 0) {
+            if (activities.isEmpty() && activeClients.isEmpty()) {
                 idleFutures.forEach(future -> future.complete(null));
                 idleFutures.clear();
             }

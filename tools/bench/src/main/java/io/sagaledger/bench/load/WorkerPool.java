@@ -20,8 +20,10 @@ import java.util.stream.Stream;
 public final class WorkerPool implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final List<LoadWorker> workers;
+    private final ClientContext context;
 
     public WorkerPool(int workerCount, int maxThreadCount, ClientContext context) {
+        this.context = context;
         int threadCount = Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("bench-load", true), NioIoHandler.newFactory());
@@ -31,6 +33,14 @@ public final class WorkerPool implements AutoCloseable {
         workers.stream()
                 .collect(Collectors.groupingBy(LoadWorker::getEventLoop))
                 .forEach((eventLoop, loopWorkers) -> new Ticker(eventLoop, loopWorkers).scheduleTick());
+    }
+
+    public EventLoopGroup getEventLoops() {
+        return eventLoops;
+    }
+
+    public ClientContext getContext() {
+        return context;
     }
 
     public int getWorkerCount() {

@@ -20,6 +20,14 @@ public enum LatencyKind {
     REFUSAL,
     /** A saga that is left to expire, from its deadline until the log time of its release. */
     EXPIRY,
+    /** The verdict of a bank that pulls its messages, until its answer. */
+    VERDICT,
+    /** The acknowledgement of pulled messages, until its answer. */
+    MESSAGE_ACKNOWLEDGEMENT,
+    /** From a payment's last step until its event reached a bank. */
+    EVENT_LAG,
+    /** Those of {@link #TRANSFER} that involve neither the site nor the bank that a fault targets. */
+    UNAFFECTED_TRANSFER,
     /** The generator's own delay: from the earliest scheduled time in a flush until that flush. */
     SEND_LAG
 }

@@ -57,7 +57,7 @@ public final class Metrics {
     }
 
     public long getMissCount() {
-        return Arrays.stream(missCounts).sum();
+        return Arrays.stream(missCounts).sum() - missCounts[LatencyKind.UNAFFECTED_TRANSFER.ordinal()];
     }
 
     public LatencySummary summarizeLatency(LatencyKind kind) {

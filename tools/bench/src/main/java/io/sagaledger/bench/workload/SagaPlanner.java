@@ -1,19 +1,16 @@
 package io.sagaledger.bench.workload;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.LedgerChecker;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
+import io.sagaledger.bench.load.CounterRandom;
 import io.sagaledger.bench.load.Flood;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
@@ -66,8 +63,8 @@ final class SagaPlanner {
     }
 
     SagaPlan planSaga(int workerIndex, long sequence) {
-        random.counter = CounterRandom.HASHER.hashLongLongLongToLong(config.seed(), workerIndex, sequence);
-        String key = generateKey();
+        random.moveTo(config.seed(), workerIndex, sequence);
+        String key = random.nextKey(keyNonce);
         SagaKind kind = selectKind(workerIndex, sequence);
         long payer = selectPayer(workerIndex);
         long payee = kind == SagaKind.UNKNOWN_PAYEE
@@ -88,13 +85,6 @@ final class SagaPlanner {
         };
         boolean partialCapture = kind == SagaKind.ACCEPTED_HOLD && random.nextInt(ACCEPTS_PER_PARTIAL_CAPTURE) == 0;
         return new SagaPlan(workerIndex, sequence, kind, request, partialCapture ? amount / 2 : request.amount());
-    }
-
-    /** Returns a version 4 UUID. */
-    private String generateKey() {
-        long highBits = ((random.nextLong() ^ keyNonce) & ~0xF000L) | 0x4000L;
-        long lowBits = (random.nextLong() >>> 2) | Long.MIN_VALUE;
-        return new UUID(highBits, lowBits).toString();
     }
 
     private SagaKind selectKind(int workerIndex, long sequence) {
@@ -134,17 +124,5 @@ final class SagaPlanner {
                             % (config.accounts().count() - 1);
         } while (payee == payer);
         return payee;
-    }
-
-    /** Hashes a counter, so it can be repositioned at no cost. */
-    private static final class CounterRandom implements UniformRandomProvider {
-        static final Hasher64 HASHER = Hashing.komihash5_0();
-
-        long counter;
-
-        @Override
-        public long nextLong() {
-            return HASHER.hashLongToLong(counter++);
-        }
     }
 }

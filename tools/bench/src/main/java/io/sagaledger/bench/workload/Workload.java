@@ -15,7 +15,8 @@ public enum Workload {
     ZOMBIE(72_000),
     HOT_PAYEE(100_000),
     HOT_PAYER(100_000),
-    NOISY_NEIGHBOR(60_000);
+    NOISY_NEIGHBOR(60_000),
+    SCHEME(100_000);
 
     static final int ZOMBIE_OUTAGE_SECONDS = 10;
     private static final int STORM_OUTAGE_SECONDS = 30;

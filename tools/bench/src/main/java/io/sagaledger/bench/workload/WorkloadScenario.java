@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A generated workload at one or more offered rates. */
 public final class WorkloadScenario implements Scenario {
-    static final FeeSchedule FEES = new FeeSchedule(2, 25);
 
     private static final int DEFAULT_WARMUP_SECONDS = 30;
     private static final double INSTANT_TARGET_P99_MILLIS = 900;
@@ -24,19 +23,24 @@ public final class WorkloadScenario implements Scenario {
     private static final int APPROVAL_FILL_SECONDS = (int) Math.ceilDiv(VerdictRules.WAIT_MILLIS, 1000);
 
     private final WorkloadConfig config;
-    private final List<Phase> phases = new ArrayList<>();
+    private final List<Phase> phases;
+
+    public WorkloadScenario(WorkloadConfig config, List<Phase> phases) {
+        this.config = config;
+        this.phases = phases;
+    }
 
     /** A null {@code warmupSeconds} selects the workload's default. */
-    public WorkloadScenario(
-            WorkloadConfig config,
+    public static List<Phase> createPhases(
+            Workload workload,
             List<Double> rates,
             @Nullable Integer warmupSeconds,
             int durationSeconds,
             Bursts bursts) {
-        this.config = config;
-        int fillSeconds = config.workload().usesApproval() ? APPROVAL_FILL_SECONDS : 0;
+        int fillSeconds = workload.usesApproval() ? APPROVAL_FILL_SECONDS : 0;
         int warmup = Objects.requireNonNullElse(warmupSeconds, DEFAULT_WARMUP_SECONDS + fillSeconds);
         int rampSeconds = Math.max(0, warmup - fillSeconds) * 2 / 3;
+        List<Phase> phases = new ArrayList<>();
         for (double rate : rates) {
             int startSecond = phases.isEmpty() ? 0 : phases.getLast().endSecond();
             phases.add(new Phase(
@@ -47,6 +51,7 @@ public final class WorkloadScenario implements Scenario {
                     startSecond + warmup + durationSeconds,
                     bursts));
         }
+        return List.copyOf(phases);
     }
 
     @Override
@@ -61,7 +66,7 @@ public final class WorkloadScenario implements Scenario {
 
     @Override
     public FeeSchedule getFees() {
-        return FEES;
+        return FeeSchedule.OF_WORKLOADS;
     }
 
     @Override
@@ -71,7 +76,7 @@ public final class WorkloadScenario implements Scenario {
 
     @Override
     public List<Phase> getPhases() {
-        return List.copyOf(phases);
+        return phases;
     }
 
     @Override
@@ -87,7 +92,9 @@ public final class WorkloadScenario implements Scenario {
     @Override
     public Driver createDriver(Environment environment, List<Fault> faults) throws IOException, InterruptedException {
         environment.admin().registerCurrency(config.currency());
-        environment.admin().setFees(config.currency(), FEES.fixed(), FEES.basisPoints());
+        environment
+                .admin()
+                .setFees(config.currency(), getFees().fixed(), getFees().basisPoints());
         var participants = new ArrayList<WorkloadDriver.Participant>();
         for (SagaRegistry sagas : SagaRegistry.createRegistries(config, new SecureRandom().nextLong())) {
             String name = "bench-%d-%d".formatted(config.accounts().firstId(), participants.size());

@@ -2,6 +2,7 @@ package io.sagaledger.bench.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +16,10 @@ class ResultParserTest {
                 "{\"entries\":[{\"sequence\":9,\"type\":\"hold\"},{\"extra\":{},\"sequence\":%d}],\"next_cursor\":\"c\"}"
                         .formatted(secondSequence);
 
-        Result result = ResultParser.parseResponse(200, page.getBytes(StandardCharsets.UTF_8));
+        var reader = new JsonLineReader();
+        reader.appendBytes(Unpooled.copiedBuffer(page, StandardCharsets.UTF_8));
+
+        Result result = ResultParser.readResponse(200, reader, false);
 
         assertThat(result.hasEntryGap).isEqualTo(expectedGap);
         assertThat(result.entryCount).isEqualTo(2);

@@ -1,56 +1,68 @@
 package io.sagaledger.bench.client;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a request as the headers and body of its own HTTP/2 stream. */
-final class Http2RequestEncoder implements RequestEncoder {
-    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+/** Turns an operation, or a batch of them, into the path, the key and the body of one HTTP request. */
+final class HttpRequestBuilder implements RequestEncoder {
+    static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+    static final AsciiString NDJSON = AsciiString.cached("application/x-ndjson");
 
-    private final AsciiString scheme;
-    private final AsciiString authority;
-    private final AsciiString authorization;
-    private final JsonBuffer body;
+    private final JsonBuffer body = new JsonBuffer();
+    private final BatchLineEncoder lineEncoder = new BatchLineEncoder(body);
     private final StringBuilder path = new StringBuilder();
     private char parameterSeparator;
     private @Nullable String idempotencyKey;
+    private AsciiString contentType = HttpHeaderValues.APPLICATION_JSON;
 
-    Http2RequestEncoder(URI nodeUrl, String token, JsonBuffer body) {
-        scheme = AsciiString.of(nodeUrl.getScheme());
-        authority = AsciiString.of(nodeUrl.getAuthority());
-        authorization = AsciiString.of("Bearer " + token);
-        this.body = body;
-    }
-
-    /** Returns the headers, and leaves the body, if the request has one, in the constructor's {@code body}. */
-    Http2Headers encodeRequest(ApiRequest request) {
+    /** The previous body must have been drained. */
+    void buildRequest(HttpExchange exchange) {
         path.setLength(0);
         parameterSeparator = '?';
         idempotencyKey = null;
-        request.writeTo(this);
-        boolean hasBody = body.getLength() > 0;
-        Http2Headers headers = new DefaultHttp2Headers(false)
-                .method((hasBody ? HttpMethod.POST : HttpMethod.GET).asciiName())
-                .scheme(scheme)
-                .authority(authority)
-                .path(path.toString())
-                .add(HttpHeaderNames.AUTHORIZATION, authorization);
-        if (hasBody) {
-            body.endObject();
-            headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        if (exchange.isBatch()) {
+            contentType = NDJSON;
+            path.append("/v1/batch");
+            for (Operation operation : exchange.getOperations()) {
+                lineEncoder.encodeRequest(operation.getRequest());
+                body.endLine();
+            }
+        } else {
+            contentType = HttpHeaderValues.APPLICATION_JSON;
+            exchange.getOperations().getFirst().getRequest().writeTo(this);
+            if (hasBody()) {
+                body.endObject();
+            }
         }
-        if (idempotencyKey != null) {
-            headers.add(IDEMPOTENCY_KEY, new AsciiString(idempotencyKey.getBytes(StandardCharsets.UTF_8), false));
-        }
-        return headers;
+    }
+
+    boolean hasBody() {
+        return body.getLength() > 0;
+    }
+
+    HttpMethod getMethod() {
+        return hasBody() ? HttpMethod.POST : HttpMethod.GET;
+    }
+
+    CharSequence getPath() {
+        return path;
+    }
+
+    AsciiString getContentType() {
+        return contentType;
+    }
+
+    @Nullable
+    AsciiString getIdempotencyKey() {
+        return idempotencyKey == null ? null : new AsciiString(idempotencyKey.getBytes(StandardCharsets.UTF_8), false);
+    }
+
+    JsonBuffer getBody() {
+        return body;
     }
 
     @Override

@@ -1,0 +1,178 @@
+package io.sagaledger.bench.scheme;
+
+import io.sagaledger.bench.check.FeeSchedule;
+import io.sagaledger.bench.check.Observation;
+import io.sagaledger.bench.check.Outcome;
+import io.sagaledger.bench.client.Result;
+import io.sagaledger.bench.client.SagaState;
+import io.sagaledger.bench.cluster.GeneratorGroup;
+import io.sagaledger.bench.metrics.ViolationLog;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each answer, request, notice and event when it arrives, and records it. Thread-safe. */
+final class LineChecker {
+    private final GeneratorGroup group;
+    private final FeeSchedule fees;
+    private final PaymentRecords records;
+    private final ViolationLog violationLog;
+
+    /** By the generator that sent the payments: the events that this generator's banks got as their payers. */
+    private final List<EventDigest> payerEventDigests;
+
+    private final LongAdder receiptCount = new LongAdder();
+
+    LineChecker(GeneratorGroup group, FeeSchedule fees, PaymentRecords records, ViolationLog violationLog) {
+        this.group = group;
+        this.fees = fees;
+        this.records = records;
+        this.violationLog = violationLog;
+        payerEventDigests =
+                Stream.generate(EventDigest::new).limit(group.count()).toList();
+    }
+
+    EventDigest getPayerEventDigest(int generatorIndex) {
+        return payerEventDigests.get(generatorIndex);
+    }
+
+    /** Returns the number of distinct lines that the banks have received. */
+    long getReceiptCount() {
+        return receiptCount.sum();
+    }
+
+    static boolean isDeclinedByBank(Result transfer) {
+        return transfer.reason.equals("payee_declined") && transfer.reasonCode.equals(PaymentReference.DECLINE_CODE);
+    }
+
+    /** Checks a transfer in the answer to a payment, a read or a verdict. Returns null after a violation. */
+    @Nullable
+    PaymentReference checkAnswer(Result transfer, long nowNanos) {
+        PaymentReference reference = PaymentReference.parseReference(transfer.reference);
+        String expected = findTransferMismatch(reference, transfer, nowNanos);
+        if (expected != null) {
+            violationLog.addViolation("answer:  expected %s, got %s".formatted(expected, transfer));
+            return null;
+        }
+        return reference;
+    }
+
+    /** Checks a request or a notice. Returns null after a violation, and for a line that an earlier run has left. */
+    @Nullable
+    PaymentReference checkMessage(Bank bank, Result message, long nowNanos) {
+        PaymentReference reference = PaymentReference.parseReference(message.reference);
+        if (reference != null && reference.runTag() != (int) group.runId()) {
+            return null;
+        }
+        String expected = findMessageMismatch(bank, reference, message, nowNanos);
+        if (expected != null) {
+            violationLog.addViolation("message to bank=%s: expected %s, got %s".formatted(bank, expected, message));
+            return null;
+        }
+        return reference;
+    }
+
+    /** An event may repeat only on a stream that has {@code resumed} from a cursor. */
+    void checkEvent(Bank bank, Result transfer, boolean resumed, long nowNanos) {
+        PaymentReference reference = PaymentReference.parseReference(transfer.reference);
+        String expected = findTransferMismatch(reference, transfer, nowNanos);
+        if (expected == null) {
+            expected = recordEvent(bank, Objects.requireNonNull(reference), transfer, resumed);
+        }
+        if (expected != null) {
+            violationLog.addViolation("event of bank=%s: expected %s, got %s".formatted(bank, expected, transfer));
+        }
+    }
+
+    private @Nullable String findTransferMismatch(
+            @Nullable PaymentReference reference, Result transfer, long nowNanos) {
+        if (reference == null || !reference.matchesFields(transfer)) {
+            return "the request's payer, payee, amount, reference and metadata";
+        }
+        if (!transfer.state.isTerminal()) {
+            return "a terminal state";
+        }
+        boolean completed = transfer.state == SagaState.COMPLETED;
+        if (completed
+                && (transfer.capturedAmount != transfer.amount || transfer.fee != fees.computeFee(transfer.amount))) {
+            return "the whole amount and fee=" + fees.computeFee(transfer.amount);
+        }
+        return completed || isDeclinedByBank(transfer) ? findVerdictMismatch(reference, completed, nowNanos) : null;
+    }
+
+    private @Nullable String findVerdictMismatch(PaymentReference reference, boolean approved, long nowNanos) {
+        if (reference.isDeclined() == approved) {
+            return approved ? "the decline of the payee's bank" : "the approval of the payee's bank";
+        }
+        if (reference.generatorIndex() != group.index()) {
+            return null;
+        }
+        PaymentRecords.Decision decision = records.findDecision(reference);
+        return decision == null || nowNanos - decision.dueNanos() < 0
+                ? "no outcome before the verdict of the payee's bank"
+                : null;
+    }
+
+    private @Nullable String findMessageMismatch(
+            Bank bank, @Nullable PaymentReference reference, Result message, long nowNanos) {
+        if (reference == null || !reference.matchesFields(message)) {
+            return "the request's payer, payee, amount, reference and metadata";
+        }
+        if (reference.payeeBankIndex() != bank.index()) {
+            return "a payment to this bank";
+        }
+        return switch (message.type) {
+            case NONE -> "type=approve_credit, credited or cancel";
+            case APPROVE_CREDIT ->
+                recordMessage(reference, PaymentRecords.Receipt.REQUEST, Observation.ACKNOWLEDGED, message);
+            case CANCEL -> recordMessage(reference, PaymentRecords.Receipt.NOTICE, Observation.COMPENSATED, message);
+            case CREDITED -> {
+                String expected = findVerdictMismatch(reference, true, nowNanos);
+                yield expected != null
+                        ? expected
+                        : recordMessage(reference, PaymentRecords.Receipt.NOTICE, Observation.COMPLETED, message);
+            }
+        };
+    }
+
+    private @Nullable String recordMessage(
+            PaymentReference reference, PaymentRecords.Receipt receipt, Observation observation, Result message) {
+        return recordLine(
+                reference,
+                receipt,
+                new Outcome(observation, Outcome.fromResult(message).idHash()),
+                true);
+    }
+
+    private @Nullable String recordEvent(Bank bank, PaymentReference reference, Result transfer, boolean resumed) {
+        Outcome outcome = Outcome.fromResult(transfer);
+        String expected = null;
+        if (reference.payerBankIndex() == bank.index()) {
+            expected = recordLine(reference, PaymentRecords.Receipt.PAYER_EVENT, outcome, resumed);
+        } else if (reference.payeeBankIndex() != bank.index()) {
+            return "a payment from or to this bank";
+        }
+        return expected == null && reference.payeeBankIndex() == bank.index()
+                ? recordLine(reference, PaymentRecords.Receipt.PAYEE_EVENT, outcome, resumed)
+                : expected;
+    }
+
+    private @Nullable String recordLine(
+            PaymentReference reference, PaymentRecords.Receipt receipt, Outcome outcome, boolean mayRepeat) {
+        PaymentRecords.Receipts earlier = records.addReceipt(reference, receipt, outcome);
+        if (earlier.contradicts(outcome)) {
+            return "the id and the outcome of the earlier lines";
+        }
+        if (earlier.contains(receipt)) {
+            return mayRepeat ? null : "each transfer once on a stream that has not resumed";
+        }
+        receiptCount.increment();
+        if (receipt == PaymentRecords.Receipt.PAYER_EVENT && reference.generatorIndex() != group.index()) {
+            getPayerEventDigest(reference.generatorIndex())
+                    .addEvent(reference.workerIndex(), reference.sequence(), outcome);
+        }
+        return null;
+    }
+}
