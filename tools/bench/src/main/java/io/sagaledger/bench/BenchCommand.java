@@ -4,6 +4,8 @@ import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.metrics.ViolationLog;
+import io.sagaledger.bench.process.ChildGenerators;
+import io.sagaledger.bench.process.GeneratorProcesses;
 import io.sagaledger.bench.report.Report;
 import io.sagaledger.bench.report.ReportMerger;
 import io.sagaledger.bench.report.ReportWriter;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
             Files.createDirectories(options.outputFile.toAbsolutePath().resolveSibling(""));
+            options.divideAmongProcesses();
             Report report = runScenario(options.createScenario(), progress);
             new SummaryPrinter(output).printSummary(report);
             Path htmlFile = ReportWriter.writeReport(report, options.outputFile);
@@ -87,8 +91,29 @@ public final class BenchCommand implements Callable<Integer> {
         var violationLog = new ViolationLog(violationWriter::println);
         try (violationWriter;
                 HistoryFile history = options.historyFile == null ? null : new HistoryFile(options.historyFile);
-                TargetCluster cluster = openCluster(scenario, progress)) {
-            return new Benchmark(options, scenario, cluster, sagaLimit, violationLog, progress).runBenchmark(history);
+                TargetCluster cluster = openCluster(scenario, progress);
+                var children = new ChildGenerators(violationLog)) {
+            try {
+                for (List<String> arguments :
+                        options.createChildArguments(spec.commandLine().getParseResult(), cluster.getClusterFile())) {
+                    children.startChild(ChildGeneratorMain.class, arguments);
+                }
+                return new Benchmark(
+                                options,
+                                scenario,
+                                cluster,
+                                sagaLimit,
+                                violationLog,
+                                progress,
+                                new GeneratorProcesses(children, null))
+                        .runBenchmark(history);
+            } catch (IOException | InterruptedException exception) {
+                if (!children.hasFailed()) {
+                    throw exception;
+                }
+                var _ = Thread.interrupted();
+                throw new IOException("a generator process has exited with an error", exception);
+            }
         } finally {
             violationLog
                     .getCountsByKind()

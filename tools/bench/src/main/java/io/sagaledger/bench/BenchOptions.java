@@ -5,6 +5,7 @@ import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.GeneratorGroup;
+import io.sagaledger.bench.cluster.ProcessCounters;
 import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
@@ -22,14 +23,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
@@ -78,6 +82,23 @@ final class BenchOptions {
             "--generator");
     private static final List<String> OPTIONS_WITHOUT_SCHEME =
             List.of("--protocol", "--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
+    private static final List<String> INHERITED_OPTIONS = List.of(
+            "--workload",
+            "--rate",
+            "--duration-s",
+            "--warmup-s",
+            "--burst-factor",
+            "--burst-period-ms",
+            "--accounts",
+            "--seed",
+            "--fault",
+            "--check-fraction",
+            "--participants",
+            "--pull-fraction",
+            "--currency",
+            "--first-account",
+            "--site",
+            "--approval-host");
     private static final List<String> LOCAL_CLUSTER_OPTIONS =
             List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
@@ -311,6 +332,14 @@ final class BenchOptions {
     String generator = "1/1";
 
     @Option(
+            names = "--processes",
+            paramLabel = "N",
+            description =
+                    "Divides scheme among N generator processes on this host (default: as many as the limit on open files requires).")
+    @Nullable
+    Integer processCount;
+
+    @Option(
             names = "--approval-host",
             paramLabel = "HOST",
             description = "Address at which the nodes reach this process (default: ${DEFAULT-VALUE}).")
@@ -373,6 +402,50 @@ final class BenchOptions {
         return new WorkloadScenario(config, createPhases(workload, 1.0 / group.count()));
     }
 
+    /** Makes this process the first of {@code --processes} generators. */
+    void divideAmongProcesses() {
+        if (processCount == null && workload == Workload.SCHEME && getGroup().count() == 1) {
+            long descriptorCount = BankPopulation.estimateDescriptorCount(getParticipantCount(), getMaxRate(workload));
+            processCount = Math.clamp(
+                    Math.ceilDiv(descriptorCount, ProcessCounters.getDescriptorLimit()),
+                    1,
+                    Math.min(getParticipantCount(), GeneratorGroup.MAX_COUNT));
+        }
+        if (processCount != null && processCount > 1) {
+            generator = "1/" + processCount;
+            startTime = Objects.requireNonNullElseGet(startTime, Instant::now);
+            validateRanges();
+        }
+    }
+
+    /** Returns the options of each generator but the first, if this process starts them. */
+    List<List<String>> createChildArguments(CommandLine.ParseResult parsed, Path sharedClusterFile) {
+        List<String> common = new ArrayList<>(List.of("--cluster=" + sharedClusterFile, "--start-at=" + startTime));
+        for (OptionSpec option : parsed.matchedOptionsSet()) {
+            if (INHERITED_OPTIONS.contains(option.longestName())) {
+                option.originalStringValues().forEach(value -> common.add(option.longestName() + "=" + value));
+            }
+        }
+        return IntStream.range(1, Objects.requireNonNullElse(processCount, 1))
+                .mapToObj(index -> {
+                    List<String> arguments = new ArrayList<>(common);
+                    arguments.add("--generator=%d/%d".formatted(index + 1, processCount));
+                    arguments.add("--approval-port=" + (approvalPort == 0 ? 0 : approvalPort + index));
+                    if (historyFile != null) {
+                        arguments.add("--history=%s.%d".formatted(historyFile, index + 1));
+                    }
+                    return arguments;
+                })
+                .toList();
+    }
+
+    /** Returns the phases of all processes whose load is in this one's report. */
+    List<Phase> getReportedPhases(Scenario scenario) {
+        return workload == null || processCount == null || processCount == 1
+                ? scenario.getPhases()
+                : createPhases(workload, 1);
+    }
+
     /** The generators of one run derive its id from their common start time. */
     GeneratorGroup getGroup() {
         Matcher matcher = Pattern.compile("(\\d{1,3})/(\\d{1,3})").matcher(generator);
@@ -429,12 +502,16 @@ final class BenchOptions {
                     .ifPresent(option -> {
                         throw new IllegalArgumentException(option + " cannot be combined with --workload scheme");
                     });
-        } else if (parsed.hasMatchedOption("--pull-fraction") || faults.stream().anyMatch(Fault::silencesBanks)) {
-            throw new IllegalArgumentException("--pull-fraction and the fault silence require --workload scheme");
+        } else if (parsed.hasMatchedOption("--pull-fraction")
+                || processCount != null
+                || faults.stream().anyMatch(Fault::silencesBanks)) {
+            throw new IllegalArgumentException(
+                    "--pull-fraction, --processes and the fault silence require --workload scheme");
         }
         if (getGroup().count() > 1 && (clusterFile == null || startTime == null)) {
             throw new IllegalArgumentException("--generator requires --cluster and --start-at");
         }
+        checkExclusive(parsed, "--generator", List.of("--processes"));
         checkExclusive(parsed, "--cluster", LOCAL_CLUSTER_OPTIONS);
         if (!currency.matches("[A-Z]{3}")) {
             throw new IllegalArgumentException("--currency=%s must be three capital letters".formatted(currency));
@@ -454,6 +531,7 @@ final class BenchOptions {
         checkRange("--warmup-s", Objects.requireNonNullElse(warmupSeconds, 0), 0, MAX_SECONDS);
         boolean scheme = workload == Workload.SCHEME;
         GeneratorGroup group = getGroup();
+        checkRange("--processes", Objects.requireNonNullElse(processCount, 1), 1, GeneratorGroup.MAX_COUNT);
         checkRange("--generator N", group.count(), 1, GeneratorGroup.MAX_COUNT);
         checkRange("--generator I", group.index() + 1, 1, group.count());
         checkRange(

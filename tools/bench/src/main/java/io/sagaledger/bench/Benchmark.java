@@ -24,6 +24,8 @@ import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.WorkerPool;
 import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.ViolationLog;
+import io.sagaledger.bench.process.ChildResult;
+import io.sagaledger.bench.process.GeneratorProcesses;
 import io.sagaledger.bench.report.DiskReport;
 import io.sagaledger.bench.report.LoadReport;
 import io.sagaledger.bench.report.PreloadReport;
@@ -49,6 +51,7 @@ final class Benchmark {
     private final Scenario scenario;
     private final TargetCluster cluster;
     private final PrintWriter progress;
+    private final GeneratorProcesses processes;
     private final StageTimer stages;
     private final ViolationLog violationLog;
     private final MajorityOutages outages = new MajorityOutages();
@@ -61,7 +64,9 @@ final class Benchmark {
             TargetCluster cluster,
             Duration sagaLimit,
             ViolationLog violationLog,
-            PrintWriter progress) {
+            PrintWriter progress,
+            GeneratorProcesses processes) {
+        this.processes = processes;
         this.violationLog = violationLog;
         deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
         this.options = options;
@@ -196,17 +201,26 @@ final class Benchmark {
             preload = driver.preloadKeys(options.preloadKeyCount, progress::println);
         }
         RunSettings settings = createSettings();
-        var resources = new ResourceMonitor(cluster);
+        var resources = new ResourceMonitor(cluster, processes.children().getPids());
         Map<String, Long> diskBytesBefore = resources.measureDiskUsage();
         if (events != null) {
             events.startFollowing(
                     environment.admin().getLatestEventCursor(), Instant.now().plusSeconds(settings.warmupS()));
         }
         stages.startStage("load", "Running " + scenario.getName());
-        LoadReport load =
-                new LoadRun(cluster, environment, scenario, outages, progress).runLoad(driver, faults, resources);
+        LoadReport load = createLoadRun(environment).runLoad(driver, faults, resources);
         EventFollower.Summary eventSummary = events == null ? null : events.stopFollowing(EVENT_CATCH_UP_TIMEOUT);
         FinalCheck.Summary checks = runFinalCheck(environment, driver, events);
+        int descriptorPercent = resources.getPeakDescriptorPercent();
+        for (ChildResult child : processes.children().readResults()) {
+            child.missCauses().forEach(environment.missCauses()::addMisses);
+            checks = new FinalCheck.Summary(
+                    checks.fraction(),
+                    checks.keyCount() + child.keyCount(),
+                    checks.accountCount() + child.accountCount(),
+                    checks.audit());
+            descriptorPercent = Math.max(descriptorPercent, child.descriptorPercent());
+        }
         collectNodeExits().forEach(violationLog::addViolation);
         DiskReport disk = DiskReport.fromUsage(
                 diskBytesBefore,
@@ -222,6 +236,7 @@ final class Benchmark {
                 checks,
                 load.faults(),
                 outages.getTotalMillis(),
+                descriptorPercent,
                 load.flood(),
                 disk,
                 eventSummary,
@@ -236,9 +251,14 @@ final class Benchmark {
     private List<RateReport> runLoadBeforePreload(Scenario.Environment environment, Scenario.Driver driver)
             throws IOException, InterruptedException {
         stages.startStage("load_before_preload", "Running " + scenario.getName() + " before the preload");
-        return new LoadRun(cluster, environment, scenario, outages, progress)
-                .runLoad(driver, List.of(), new ResourceMonitor(cluster))
+        return createLoadRun(environment)
+                .runLoad(driver, List.of(), new ResourceMonitor(cluster, List.of()))
                 .rates();
+    }
+
+    private LoadRun createLoadRun(Scenario.Environment environment) {
+        return new LoadRun(
+                cluster, environment, scenario, options.getReportedPhases(scenario), processes, outages, progress);
     }
 
     private FinalCheck.Summary runFinalCheck(
@@ -258,7 +278,9 @@ final class Benchmark {
             stages.startStage("check_accounts", "Checking the balances");
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");
-            check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
+            check.checkAudit(
+                    environment.admin().getDeepAudit(options.currency),
+                    cluster.isExclusive() && options.getGroup().count() == 1);
             stages.startStage("check_expiry", "Checking that holds expire");
             driver.checkExpiry(deadlines);
             stages.startStage("check_banks", "Checking what the banks received");
@@ -275,7 +297,9 @@ final class Benchmark {
         List<Node> nodes = cluster.getAccess().getNodes();
         return new RunSettings(
                 scenario.getName(),
-                scenario.getAccounts().count(),
+                processes.children().getPids().isEmpty()
+                        ? scenario.getAccounts().count()
+                        : options.accountCount,
                 options.seed,
                 options.workload == Workload.SCHEME ? "http1+http2" : options.protocol.toString(),
                 cluster.getNetworkProfile(),

@@ -18,14 +18,18 @@ import io.sagaledger.bench.metrics.Metrics;
 import io.sagaledger.bench.metrics.MetricsTimeline;
 import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.bench.process.GeneratorProcesses;
+import io.sagaledger.bench.process.LoadSample;
 import io.sagaledger.bench.report.FloodReport;
 import io.sagaledger.bench.report.LoadReport;
 import io.sagaledger.bench.report.Measurements;
 import io.sagaledger.bench.report.TimelinePoint;
 import io.sagaledger.bench.timing.TimeTableRecorder;
+import io.sagaledger.bench.report.ProgressLine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,8 +44,6 @@ final class LoadRun {
     private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
     private static final Duration STATUS_INTERVAL_WITH_FAULTS = Duration.ofMillis(100);
-    /** A progress line is printed this late, so that nearly all requests of its second have been answered. */
-    private static final int PROGRESS_DELAY_SECONDS = 2;
 
     private final TargetCluster cluster;
     private final Scenario.Environment environment;
@@ -55,17 +57,23 @@ final class LoadRun {
     private final ResumptionTracker resumptions;
     private final TimeTableRecorder timeTables;
     private final double targetP99Millis;
+    private final int progressDelaySeconds;
+    private final GeneratorProcesses processes;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
     LoadRun(
             TargetCluster cluster,
             Scenario.Environment environment,
             Scenario scenario,
+            List<Phase> phases,
+            GeneratorProcesses processes,
             MajorityOutages outages,
             PrintWriter progress) {
         this.cluster = cluster;
         this.environment = environment;
-        phases = scenario.getPhases();
+        this.phases = phases;
+        this.processes = processes;
+        progressDelaySeconds = scenario.getProgressDelaySeconds();
         flood = scenario.getFlood();
         targetP99Millis = scenario.getTargetP99Millis();
         this.outages = outages;
@@ -90,25 +98,41 @@ final class LoadRun {
                 var faultRunner = new FaultRunner(cluster, environment.admin(), clock)) {
             status.startPolling(
                     environment.cluster(),
-                    faults.isEmpty() && cluster.isExclusive() ? STATUS_INTERVAL : STATUS_INTERVAL_WITH_FAULTS);
+                    (faults.isEmpty() && cluster.isExclusive()) || processes.parent() != null
+                            ? STATUS_INTERVAL
+                            : STATUS_INTERVAL_WITH_FAULTS);
             faultRunner.startFaults(faults, this::onFault);
             // The report has whole seconds, so the loop outlasts the second that has the last answer or miss.
             CompletableFuture<Integer> lastActiveSecond = environment
                     .workers()
                     .startActivities(workerIndex -> driver.createActivity(workerIndex, run))
                     .thenApply(_ -> clock.getSecondIndex(System.nanoTime()));
+            if (processes.parent() != null) {
+                processes
+                        .parent()
+                        .setSampleSource(
+                                second -> new LoadSample(collectOwnMetrics(second), lastActiveSecond.isDone()));
+            }
             int elapsedSeconds = -1;
+            int childrenEndSecond = 0;
             do {
                 RunClock.sleepUntil(clock.getStartOfSecond(++elapsedSeconds));
                 resources.recordSample();
                 timeTables.recordSample(elapsedSeconds);
-                printProgress(elapsedSeconds - PROGRESS_DELAY_SECONDS, status);
+                int progressSecond = elapsedSeconds - progressDelaySeconds;
+                List<LoadSample> childSamples = processes.children().readSamples(Math.max(0, progressSecond));
+                if (!childSamples.stream().allMatch(LoadSample::finished)) {
+                    childrenEndSecond = elapsedSeconds + 2;
+                }
+                printProgress(progressSecond, childSamples, status);
             } while (!faultRunner.isFinished()
                     || !lastActiveSecond.isDone()
+                    || elapsedSeconds < childrenEndSecond
                     || elapsedSeconds < Math.max(phases.getLast().endSecond(), lastActiveSecond.join() + 1));
-            List<Metrics> seconds = IntStream.range(0, elapsedSeconds)
-                    .mapToObj(this::collectMetrics)
-                    .toList();
+            List<Metrics> seconds = new ArrayList<>();
+            for (int second = 0; second < elapsedSeconds; second++) {
+                seconds.add(collectMetrics(second, processes.children().readSamples(second)));
+            }
             return createReport(
                     new Measurements(clock, seconds, status, resources, targetP99Millis),
                     faultRunner.getInjectedFaults());
@@ -148,6 +172,9 @@ final class LoadRun {
         resumptions.onFault(fault, nowNanos);
         for (List<Node> siteNodes : environment.cluster().getSites()) {
             Node node = siteNodes.getFirst();
+            if (fault.endsOutage() && siteNodes.stream().anyMatch(siteNode -> siteNode.isTargetOf(fault))) {
+                outages.recordSiteDown(node.site());
+            }
             if (fault.action().equals("partition") && fault.targets().contains(node.site())) {
                 LoadWorker worker = environment.workers().getWorker(0);
                 var probe = new RefusalProbe(worker.getBulkClient(), node.siteIndex(), nowNanos);
@@ -157,18 +184,23 @@ final class LoadRun {
         }
     }
 
-    private void printProgress(int secondIndex, StatusMonitor status) {
+    private void printProgress(int secondIndex, List<LoadSample> childSamples, StatusMonitor status) {
         if (secondIndex >= 0) {
-            progress.println(TimelinePoint.fromMetrics(
-                            secondIndex - clock.warmupSeconds(),
-                            collectMetrics(secondIndex),
-                            status.getTotals(secondIndex))
-                    .formatProgressLine());
+            progress.println(ProgressLine.formatLine(
+                    secondIndex - clock.warmupSeconds(),
+                    collectMetrics(secondIndex, childSamples),
+                    status.getTotals(secondIndex)));
         }
     }
 
+    private Metrics collectMetrics(int secondIndex, List<LoadSample> childSamples) {
+        Metrics merged = collectOwnMetrics(secondIndex);
+        childSamples.forEach(sample -> merged.addMetrics(sample.metrics()));
+        return merged;
+    }
+
     /** Merges one second of all workers but the flooding one. */
-    private Metrics collectMetrics(int secondIndex) {
+    private Metrics collectOwnMetrics(int secondIndex) {
         var merged = new Metrics();
         IntStream.range(0, run.recorders().size())
                 .filter(workerIndex -> !isFlooding(workerIndex))

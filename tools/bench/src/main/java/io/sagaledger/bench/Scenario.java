@@ -85,6 +85,11 @@ public interface Scenario {
         return RateReport.DEFAULT_TARGET_P99_MILLIS;
     }
 
+    /** Returns how long after the start of a second nearly all of its requests have been answered. */
+    default int getProgressDelaySeconds() {
+        return 2;
+    }
+
     /** Returns null unless one participant floods the cluster. */
     default @Nullable Flood getFlood() {
         return null;

@@ -94,7 +94,7 @@ public record Fault(double atSeconds, String action, List<String> targets) {
         return action.equals("partition") && targets.stream().anyMatch(target -> target.contains("n"));
     }
 
-    boolean endsOutage() {
+    public boolean endsOutage() {
         return RECOVERY_ACTIONS.contains(action);
     }
 }

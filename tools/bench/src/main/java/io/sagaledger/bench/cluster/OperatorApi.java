@@ -37,7 +37,6 @@ public final class OperatorApi implements AutoCloseable {
     /** Allows for a node that serves its first request. */
     static final Duration SETUP_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -176,11 +175,6 @@ public final class OperatorApi implements AutoCloseable {
 
     /** Returns null if the node does not answer. */
     @Nullable
-    ClusterStatus getStatus(Node node) throws InterruptedException {
-        return getStatus(node, STATUS_TIMEOUT);
-    }
-
-    @Nullable
     ClusterStatus getStatus(Node node, Duration timeout) throws InterruptedException {
         try {
             return readStatus(node, timeout);
@@ -217,7 +211,7 @@ public final class OperatorApi implements AutoCloseable {
         return admin.callReadyNode(new AdminRequest(method, path, body, ATTEMPT_TIMEOUT), JsonNode.class);
     }
 
-    private ClusterStatus readStatus(Node node, Duration timeout) throws IOException, InterruptedException {
+    ClusterStatus readStatus(Node node, Duration timeout) throws IOException, InterruptedException {
         return admin.callNode(node.url(), new AdminRequest("GET", "/v1/status", timeout), ClusterStatus.class);
     }
 }

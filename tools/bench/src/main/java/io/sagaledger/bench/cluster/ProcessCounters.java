@@ -1,14 +1,34 @@
 package io.sagaledger.bench.cluster;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Reads a process's counters from {@code /proc}. Each is 0 if the process has ended or the system has no {@code /proc}. */
-final class ProcessCounters {
+public final class ProcessCounters {
     private static final long BYTES_PER_KIBIBYTE = 1024;
 
     private ProcessCounters() {}
+
+    /** Returns this process's limit on open files. */
+    public static long getDescriptorLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
+    static long countOwnDescriptors() throws IOException {
+        Path directory = Path.of("/proc/self/fd");
+        if (!Files.exists(directory)) {
+            return 0;
+        }
+        try (Stream<Path> descriptors = Files.list(directory)) {
+            return descriptors.count();
+        }
+    }
 
     static long readResidentBytes(long pid) {
         return readCounter(pid, "status", "VmRSS:") * BYTES_PER_KIBIBYTE;

@@ -36,13 +36,37 @@ public final class ResourceMonitor {
     private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
     private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
     private final List<Sample> samples = new ArrayList<>();
+    private final List<Long> childGeneratorPids;
+    private int peakDescriptorPercent;
 
-    public ResourceMonitor(TargetCluster cluster) {
+    public ResourceMonitor(TargetCluster cluster, List<Long> childGeneratorPids) {
         this.cluster = cluster;
+        this.childGeneratorPids = childGeneratorPids;
+    }
+
+    /** Returns the highest sampled use of this process's limit on open files. */
+    public int getPeakDescriptorPercent() {
+        return peakDescriptorPercent;
     }
 
     /** Called at the start of each second of the run. */
     public void recordSample() throws IOException {
+        try {
+            peakDescriptorPercent = Math.max(peakDescriptorPercent, (int)
+                    (100 * ProcessCounters.countOwnDescriptors() / ProcessCounters.getDescriptorLimit()));
+            samples.add(readSample());
+        } catch (IOException exception) {
+            // Without a free descriptor no file can be read. The verdict says so, and the counters catch up in a later
+            // sample.
+            if (samples.isEmpty() || !String.valueOf(exception.getMessage()).contains("Too many open files")) {
+                throw exception;
+            }
+            peakDescriptorPercent = 100;
+            samples.add(samples.getLast());
+        }
+    }
+
+    private Sample readSample() throws IOException {
         HostWaitTimes hostWaits = HostWaitTimes.readCurrent();
         Sample previous = samples.isEmpty() ? new Sample(0, 0, 0, 0, hostWaits, Map.of()) : samples.getLast();
         long nodeCpuNanos = previous.nodeCpuNanos();
@@ -56,9 +80,10 @@ public final class ResourceMonitor {
         long proxyCpuNanos = previous.proxyCpuNanos()
                 + cluster.getLinkProxyPid().stream().map(this::measureCpuDelta).sum();
         long generatorCpuNanos = previous.generatorCpuNanos()
-                + measureCpuDelta(ProcessHandle.current().pid());
-        samples.add(new Sample(
-                nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, nodeWrittenBytes, hostWaits, residentBytesBySite));
+                + measureCpuDelta(ProcessHandle.current().pid())
+                + childGeneratorPids.stream().mapToLong(this::measureCpuDelta).sum();
+        return new Sample(
+                nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, nodeWrittenBytes, hostWaits, residentBytesBySite);
     }
 
     /** Returns the sample at the start of that second, or the last one. */

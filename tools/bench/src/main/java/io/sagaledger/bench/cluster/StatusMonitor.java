@@ -1,16 +1,24 @@
 package io.sagaledger.bench.cluster;
 
 import io.sagaledger.bench.metrics.RunClock;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Polls {@code /v1/status} at every site, for the in-flight timeline, the takeover figures and the outages of the majority. */
 public final class StatusMonitor implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
     /** Sums over all shards. */
     public record Totals(long completed, long inFlight, long ownerChangeCount, long fencedDecisions) {}
 
@@ -64,19 +72,35 @@ public final class StatusMonitor implements AutoCloseable {
         int nodeIndex = 0;
         while (!executor.isShutdown()) {
             long requestNanos = System.nanoTime();
-            ClusterStatus status = admin.getStatus(siteNodes.get(nodeIndex));
-            if (status == null) {
-                nodeIndex = (nodeIndex + 1) % siteNodes.size();
-            } else {
+            Node node = siteNodes.get(nodeIndex);
+            try {
+                ClusterStatus status = admin.readStatus(node, STATUS_TIMEOUT);
                 takeovers.onStatus(status, requestNanos, System.nanoTime());
                 resumptions.onStatus(status, System.nanoTime());
                 recordTotals(status, requestNanos);
                 if (status.reachesMajority()) {
                     outages.recordMajority(System.currentTimeMillis());
+                } else {
+                    outages.recordNoMajority(node.site());
+                }
+            } catch (IOException exception) {
+                nodeIndex = (nodeIndex + 1) % siteNodes.size();
+                if (isConnectionRefused(exception)) {
+                    outages.recordSiteDown(node.site());
                 }
             }
             RunClock.sleepUntil(requestNanos + interval.toNanos());
         }
+    }
+
+    /** The HTTP client also reports its own timeout and its lack of descriptors as a {@link ConnectException}. */
+    static boolean isConnectionRefused(IOException exception) {
+        List<Throwable> causes = Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+                .toList();
+        return causes.stream().anyMatch(ConnectException.class::isInstance)
+                && causes.stream()
+                        .noneMatch(cause ->
+                                cause instanceof HttpTimeoutException || cause.getClass() == SocketException.class);
     }
 
     private void recordTotals(ClusterStatus status, long nowNanos) {

@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster under test, and whatever control this process has over it. */
 public final class TargetCluster implements AutoCloseable {
+    private final Path clusterFile;
     private final ClusterAccess access;
     private final @Nullable LocalCluster localCluster;
     private final boolean exclusive;
     /** Null for an existing cluster, whose nodes another process may stop. */
     private final @Nullable NodeExits nodeExits;
 
-    private TargetCluster(ClusterFile file, @Nullable LocalCluster localCluster, boolean exclusive) throws IOException {
-        access = createAccess(file);
+    private TargetCluster(Path clusterFile, @Nullable LocalCluster localCluster, boolean exclusive) throws IOException {
+        this.clusterFile = clusterFile;
+        access = createAccess(ClusterFile.readFrom(clusterFile));
         this.localCluster = localCluster;
         this.exclusive = exclusive;
         nodeExits = exclusive && localCluster != null ? new NodeExits(localCluster) : null;
@@ -42,16 +44,18 @@ public final class TargetCluster implements AutoCloseable {
             cluster.setLocalHistorySeconds(localHistorySeconds);
         }
         cluster.startNodes();
-        return new TargetCluster(cluster.readClusterFile(), cluster, true);
+        return new TargetCluster(cluster.getDirectory(), cluster, true);
     }
 
     /** Uses the running cluster that {@code path}, a cluster.json or its directory, describes. */
     public static TargetCluster openExisting(Path path) throws IOException {
         Path directory = Files.isDirectory(path) ? path : path.resolveSibling(".");
-        return new TargetCluster(
-                ClusterFile.readFrom(path),
-                LocalCluster.existsIn(directory) ? LocalCluster.open(directory) : null,
-                false);
+        return new TargetCluster(path, LocalCluster.existsIn(directory) ? LocalCluster.open(directory) : null, false);
+    }
+
+    /** Returns the argument with which {@link #openExisting} opens this cluster. */
+    public Path getClusterFile() {
+        return clusterFile;
     }
 
     public ClusterAccess getAccess() {

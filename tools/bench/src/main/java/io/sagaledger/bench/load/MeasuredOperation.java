@@ -16,6 +16,9 @@ public abstract class MeasuredOperation extends Operation {
         super(request, scheduledNanos);
         this.kind = kind;
         this.recorder = recorder;
+        if (kind == LatencyKind.TRANSFER) {
+            recorder.timeline().incrementCounter(Counter.TRANSFER_SCHEDULED, scheduledNanos);
+        }
     }
 
     /** Receives a definite answer, which may be an error such as 404. */

@@ -4,6 +4,8 @@ package io.sagaledger.bench.metrics;
 public enum Counter {
     /** A saga was scheduled. */
     SUBMITTED,
+    /** An operation of {@link LatencyKind#TRANSFER} was scheduled. */
+    TRANSFER_SCHEDULED,
     COMPLETED,
     COMPENSATED,
 

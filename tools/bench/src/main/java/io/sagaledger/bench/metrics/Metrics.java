@@ -1,5 +1,6 @@
 package io.sagaledger.bench.metrics;
 
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -8,7 +9,9 @@ import org.HdrHistogram.IntCountsHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and latencies of one time interval. Not thread-safe. */
-public final class Metrics {
+public final class Metrics implements Serializable {
+    private static final long serialVersionUID = 1;
+
     private static final int SIGNIFICANT_DIGITS = 3;
     private static final long NANOS_PER_UNIT = 100_000;
     private static final double UNITS_PER_MILLISECOND = 10;
@@ -54,6 +57,12 @@ public final class Metrics {
 
     public long getTerminalCount() {
         return getCount(Counter.COMPLETED) + getCount(Counter.COMPENSATED);
+    }
+
+    /** Returns the transfers that were scheduled in this interval, and have neither an answer nor a miss yet. */
+    public long countUnansweredTransfers() {
+        return getCount(Counter.TRANSFER_SCHEDULED)
+                - summarizeLatency(LatencyKind.TRANSFER).count();
     }
 
     public long getMissCount() {

@@ -23,6 +23,11 @@ public final class MetricsTimeline {
         getSecond(clock.getSecondIndex(scheduledNanos)).recordLatency(kind, nowNanos - scheduledNanos);
     }
 
+    /** Belongs to the second of the flush, so that it shows while the generator is still behind. */
+    public void recordSendLag(long scheduledNanos, long nowNanos) {
+        getSecond(clock.getSecondIndex(nowNanos)).recordLatency(LatencyKind.SEND_LAG, nowNanos - scheduledNanos);
+    }
+
     public void recordMiss(LatencyKind kind, long scheduledNanos) {
         getSecond(clock.getSecondIndex(scheduledNanos)).recordMiss(kind);
     }

@@ -10,7 +10,11 @@ public final class MissCauses {
     private final Map<String, LongAdder> countsByCause = new ConcurrentHashMap<>();
 
     public void addMiss(String cause) {
-        countsByCause.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+        addMisses(cause, 1);
+    }
+
+    public void addMisses(String cause, long count) {
+        countsByCause.computeIfAbsent(cause, _ -> new LongAdder()).add(count);
     }
 
     public Map<String, Long> getCounts() {

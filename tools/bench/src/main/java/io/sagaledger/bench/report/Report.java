@@ -20,6 +20,7 @@ public record Report(
         FinalCheck.Summary checks,
         @JsonUnwrapped FaultReport faultReport,
         long majorityOutageMs,
+        int generatorDescriptorPercent,
         @Nullable FloodReport flood,
         @Nullable DiskReport disk,
         EventFollower.@Nullable Summary events,
@@ -33,8 +34,10 @@ public record Report(
     @JsonProperty("verdict")
     public Verdict computeVerdict() {
         return Verdict.evaluateRun(
-                violationCount,
-                majorityOutageMs,
-                Stream.concat(ratesBeforePreload.stream(), rates.stream()).toList());
+                        violationCount,
+                        majorityOutageMs,
+                        Stream.concat(ratesBeforePreload.stream(), rates.stream())
+                                .toList())
+                .withGeneratorLimits(rates, generatorDescriptorPercent);
     }
 }

@@ -78,7 +78,7 @@ public final class SummaryPrinter {
                 rate.peakInFlight(),
                 rate.missCount(),
                 rate.warmupMissCount());
-        printLine("  %-16s %12s %7s %7s %7s %7s", "latency (ms)", "count", "p50", "p99", "p99.9", "max");
+        printLine("  %-23s %12s %7s %7s %7s %7s", "latency (ms)", "count", "p50", "p99", "p99.9", "max");
         printLatency("transfer", rate.latencyMs());
         rate.otherLatencyMs().forEach(this::printLatency);
         if (!rate.slowSeconds().isEmpty()) {
@@ -118,7 +118,7 @@ public final class SummaryPrinter {
 
     private void printLatency(String name, LatencySummary latency) {
         printLine(
-                "  %-16s %,12d %7s %7s %7s %7s",
+                "  %-23s %,12d %7s %7s %7s %7s",
                 name,
                 latency.count(),
                 LatencySummary.formatMillis(latency.p50()),

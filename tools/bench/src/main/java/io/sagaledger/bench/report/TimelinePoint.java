@@ -5,7 +5,6 @@ import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
 import io.sagaledger.bench.metrics.Metrics;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +42,5 @@ public record TimelinePoint(
                 transfers.max(),
                 metrics.summarizeLatency(LatencyKind.DECISION).p99(),
                 metrics.summarizeLatency(LatencyKind.READ).p99());
-    }
-
-    public String formatProgressLine() {
-        return String.format(
-                Locale.ROOT,
-                "%5d s  submitted %,8d  terminal %,8d  p50 %4s  p99 %4s  decision p99 %4s  read p99 %4s ms  in flight %9s  misses %,d",
-                second,
-                submitted,
-                terminal,
-                LatencySummary.formatMillis(p50Ms),
-                LatencySummary.formatMillis(p99Ms),
-                LatencySummary.formatMillis(decisionP99Ms),
-                LatencySummary.formatMillis(readP99Ms),
-                inFlight == null ? "-" : String.format(Locale.ROOT, "%,d", inFlight),
-                missCount);
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the cluster served a run correctly and without interruption. An injected fault excuses nothing.
@@ -15,6 +16,12 @@ import java.util.stream.Stream;
 public record Verdict(Outcome outcome, List<String> reasons) {
     /** A longer wait is an outage, even if it affects too few requests to change a percentile. */
     private static final double OUTAGE_MILLIS = 5_000;
+
+    /** A tenth of the usual p99 target. The generator's own delay is normally its tick of 2 ms. */
+    static final double MAX_SEND_LAG_MILLIS = 50;
+
+    /** The count is sampled once per second, so the limit may have been reached in between. */
+    private static final int MAX_DESCRIPTOR_PERCENT = 95;
 
     public enum Outcome {
         PASS,
@@ -37,6 +44,27 @@ public record Verdict(Outcome outcome, List<String> reasons) {
             return new Verdict(Outcome.PASS, List.of());
         }
         return new Verdict(failed ? Outcome.FAIL : Outcome.DEGRADED, List.copyOf(reasons));
+    }
+
+    /** Adds the reasons for which a result other than a pass may not be the cluster's. */
+    Verdict withGeneratorLimits(List<RateReport> rates, int descriptorPercent) {
+        if (outcome == Outcome.PASS) {
+            return this;
+        }
+        List<String> allReasons = new ArrayList<>(reasons);
+        for (RateReport rate : rates) {
+            LatencySummary sendLag = rate.otherLatencyMs().get("send_lag");
+            if (sendLag != null && sendLag.exceedsP99(MAX_SEND_LAG_MILLIS)) {
+                allReasons.add(formatReason(
+                        "The generator limited the result at %,.0f/s: the p99 of its send_lag is %,.0f ms",
+                        rate.offeredPerS(), sendLag.p99()));
+            }
+        }
+        if (descriptorPercent >= MAX_DESCRIPTOR_PERCENT) {
+            allReasons.add(formatReason(
+                    "The generator limited the result: it used %d%% of its file descriptors", descriptorPercent));
+        }
+        return new Verdict(outcome, List.copyOf(allReasons));
     }
 
     private static void addFailures(RateReport rate, List<String> reasons) {
@@ -80,7 +108,7 @@ public record Verdict(Outcome outcome, List<String> reasons) {
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static String formatReason(String format, Object... arguments) {
+    private static String formatReason(String format, @Nullable Object... arguments) {
         return String.format(Locale.ROOT, format, arguments);
     }
 }

@@ -19,6 +19,12 @@ public final class BankPopulation {
     /** A payment between two accounts of one bank needs both. */
     private static final int MIN_ACCOUNTS_PER_BANK = 2;
 
+    /** An event stream and idle HTTP/1.1 connections, and per site either two streams or the connections to the endpoint. */
+    private static final int DESCRIPTORS_PER_BANK = 15;
+
+    /** The HTTP/1.1 requests and the posts that wait for a verdict. */
+    private static final double DESCRIPTORS_PER_PAYMENT_PER_SECOND = 0.3;
+
     private final List<Bank> banks = new ArrayList<>();
     private final List<Bank> ownBanks;
     private final long[] firstAccountIds;
@@ -56,6 +62,11 @@ public final class BankPopulation {
                 .toList();
         firstAccountIds =
                 banks.stream().mapToLong(bank -> bank.accounts().firstId()).toArray();
+    }
+
+    /** Returns about twice the connections that all generators together have at that rate, because a fault adds many. */
+    public static long estimateDescriptorCount(int bankCount, double rate) {
+        return Math.round(bankCount * DESCRIPTORS_PER_BANK + rate * DESCRIPTORS_PER_PAYMENT_PER_SECOND);
     }
 
     /** Returns the fraction of all payments that this generator sends. */

@@ -4,7 +4,6 @@ import io.sagaledger.bench.client.Affinity;
 import io.sagaledger.bench.client.LineStream;
 import io.sagaledger.bench.load.LoadWorker;
 import io.sagaledger.bench.load.Recorder;
-import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.MetricsTimeline;
 import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.RunClock;
@@ -105,8 +104,7 @@ final class BankWorker {
 
     void runTimers(long nowNanos) {
         if (!answers.isEmpty() && answers.element().dueNanos() <= nowNanos) {
-            recorder.timeline()
-                    .recordLatency(LatencyKind.SEND_LAG, answers.element().dueNanos(), nowNanos);
+            recorder.timeline().recordSendLag(answers.element().dueNanos(), nowNanos);
         }
         while (!answers.isEmpty() && answers.element().dueNanos() <= nowNanos) {
             DelayedAnswer answer = answers.remove();

@@ -3,7 +3,6 @@ package io.sagaledger.bench.scheme;
 import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.metrics.Counter;
-import io.sagaledger.bench.metrics.LatencyKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +22,7 @@ final class PaymentTraffic implements Activity {
     @Override
     public boolean advanceTo(long nowNanos) {
         if (schedule.getNextNanos() <= nowNanos) {
-            session.recorder().timeline().recordLatency(LatencyKind.SEND_LAG, schedule.getNextNanos(), nowNanos);
+            session.recorder().timeline().recordSendLag(schedule.getNextNanos(), nowNanos);
         }
         for (int count = 0; count < MAX_REQUESTS_PER_TICK && schedule.getNextNanos() <= nowNanos; count++) {
             submitRequest(schedule.removeNext(), nowNanos);

@@ -34,6 +34,12 @@ public record SchemeScenario(SchemeConfig config, List<Phase> phases) implements
         return phases;
     }
 
+    /** 0.1% of the banks' delays exceed 3.6 s. */
+    @Override
+    public int getProgressDelaySeconds() {
+        return 5;
+    }
+
     @Override
     public List<Fault> getFaults() {
         return List.of();

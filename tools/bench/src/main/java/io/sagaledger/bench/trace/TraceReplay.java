@@ -66,7 +66,7 @@ final class TraceReplay implements Activity {
                 break;
             }
             if (count == 0) {
-                recorder.timeline().recordLatency(LatencyKind.SEND_LAG, scheduledNanos, nowNanos);
+                recorder.timeline().recordSendLag(scheduledNanos, nowNanos);
             }
             nextRowIndex++;
             submitRow(row, scheduledNanos, nowNanos);

@@ -55,7 +55,7 @@ final class SagaTraffic implements Activity {
     @Override
     public boolean advanceTo(long nowNanos) {
         if (schedule.getNextNanos() <= nowNanos) {
-            session.recorder().timeline().recordLatency(LatencyKind.SEND_LAG, schedule.getNextNanos(), nowNanos);
+            session.recorder().timeline().recordSendLag(schedule.getNextNanos(), nowNanos);
         }
         for (int count = 0; count < MAX_SAGAS_PER_TICK && schedule.getNextNanos() <= nowNanos; count++) {
             long scheduledNanos = schedule.removeNext();

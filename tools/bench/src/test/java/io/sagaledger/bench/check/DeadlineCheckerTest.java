@@ -35,6 +35,8 @@ class DeadlineCheckerTest {
     void restartsLimitWhenMajorityReturns(
             SagaMode mode, SagaState state, int startSecond, int endSecond, int violationCount) {
         outages.startPolling(100_000);
+        outages.recordNoMajority("s1");
+        outages.recordNoMajority("s2");
         outages.recordMajority(200_000);
         outages.recordMajority(202_000);
         var result = new Result();
