@@ -70,6 +70,26 @@ class BenchProcessTest {
     }
 
     @Test
+    void checksEveryNoticeAndEventOfSchemeInTwoProcesses() throws IOException {
+        Path reportFile = directory.resolve("report.json");
+        String command =
+                "bench --workload scheme --nodes-per-site 1 --shards 5 --accounts 1000 --participants 12 --processes 2 --pull-fraction 0"
+                        + " --rate 50 --warmup-s 0 --duration-s 4 --fault 1:silence=1:b1 --output " + reportFile;
+
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
+
+        JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+        assertThat(report.path("tls").asBoolean()).isTrue();
+        assertThat(report.path("offered_per_s").asInt()).isEqualTo(50);
+        assertThat(report.at("/checks/key_count").asInt())
+                .isEqualTo(report.at("/latency_ms/count").asInt())
+                .isGreaterThan(
+                        report.at("/other_latency_ms/unaffected_transfer/count").asInt());
+        assertThat(report.at("/other_latency_ms/unaffected_transfer/count").asInt())
+                .isPositive();
+    }
+
+    @Test
     void javaClientGetsCorrectTransfersEventsAndBalances() throws IOException, InterruptedException {
         String command = "bench-client --accounts 100 --rate 200 --warmup-s 1 --duration-s 1 --cluster "
                 + SharedCluster.getReadyCluster().getDirectory();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -86,16 +87,17 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         Bank bank = banksByPath.get(post.uri());
         if (bank == null) {
             sendResponse(context, HttpResponseStatus.NOT_FOUND, "");
-        } else if (worker.isSilent(bank, nowNanos)) {
-            // The post stays open until the node closes it.
-        } else if (hasValidSignature(bank, post)) {
-            readPost(context, bank, post.content(), nowNanos);
-        } else {
+        } else if (!hasValidSignature(bank, post)) {
             worker.getContext()
                     .violationLog()
                     .addViolation(
                             "post to bank=%s: expected a valid %s".formatted(bank, SignatureVerifier.HEADER_NAME));
             sendResponse(context, HttpResponseStatus.UNAUTHORIZED, "");
+        } else if (worker.isSilent(bank, nowNanos)) {
+            ByteBuf body = Unpooled.copiedBuffer(post.content());
+            worker.scheduleAnswer(bank, nowNanos, () -> readDelayedPost(context, bank, body));
+        } else {
+            readPost(context, bank, post.content(), nowNanos);
         }
     }
 
@@ -120,6 +122,17 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
                         post.headers().get(SignatureVerifier.HEADER_NAME, ""),
                         ByteBufUtil.getBytes(post.content()),
                         Instant.now().getEpochSecond());
+    }
+
+    /** After its silence, a bank reads the posts that the nodes have not abandoned. */
+    private void readDelayedPost(ChannelHandlerContext context, Bank bank, ByteBuf body) {
+        try {
+            if (context.channel().isActive()) {
+                readPost(context, bank, body, System.nanoTime());
+            }
+        } catch (IOException exception) {
+            exceptionCaught(context, exception);
+        }
     }
 
     /** All new requests of a post get one delay. The response waits for the latest due time, so one with only notices is sent at once. */

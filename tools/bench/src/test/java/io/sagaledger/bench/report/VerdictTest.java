@@ -52,6 +52,23 @@ class VerdictTest {
                                 "Misses in the warm-up at 1,000/s: 3")));
     }
 
+    @Test
+    void saysThatTheGeneratorLimitedAResultOtherThanAPass() {
+        LatencySummary slow = new LatencySummary(100, 0, 2.0, 900.0, 900.0, 900.0);
+        List<RateReport> lagging = List.of(createRate(slow, Map.of("send_lag", slow), 0, List.of()));
+        Verdict failure = Verdict.evaluateRun(0, 0, lagging);
+
+        assertThat(failure.withGeneratorLimits(lagging, 99).reasons())
+                .endsWith(
+                        "The generator limited the result at 1,000/s: the p99 of its send_lag is 900 ms",
+                        "The generator limited the result: it used 99% of its file descriptors");
+        assertThat(failure.withGeneratorLimits(List.of(HEALTHY), 50)).isEqualTo(failure);
+        assertThat(Verdict.evaluateRun(0, 0, List.of(HEALTHY))
+                        .withGeneratorLimits(lagging, 99)
+                        .reasons())
+                .isEmpty();
+    }
+
     private static Verdict evaluateSecondRate(RateReport rate) {
         return Verdict.evaluateRun(0, 0, List.of(HEALTHY, rate));
     }
@@ -62,13 +79,21 @@ class VerdictTest {
 
     private static RateReport createRate(
             LatencySummary transfers, LatencySummary decisions, long warmupMissCount, List<Integer> slowSeconds) {
+        return createRate(transfers, Map.of("decision", decisions), warmupMissCount, slowSeconds);
+    }
+
+    private static RateReport createRate(
+            LatencySummary transfers,
+            Map<String, LatencySummary> otherLatencies,
+            long warmupMissCount,
+            List<Integer> slowSeconds) {
         return new RateReport(
                 1000,
                 0,
                 0,
                 0,
                 transfers,
-                Map.of("decision", decisions),
+                otherLatencies,
                 transfers.missCount(),
                 warmupMissCount,
                 0,
