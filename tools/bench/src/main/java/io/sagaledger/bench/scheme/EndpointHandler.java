@@ -29,7 +29,7 @@ import io.sagaledger.bench.load.WorkerPool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Instant;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -44,7 +44,7 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
 
     private final BankWorker worker;
     private final Map<String, Bank> banksByPath;
-    private final Map<Bank, SignatureVerifier> verifiers = new IdentityHashMap<>();
+    private final Map<Bank, SignatureVerifier> verifiers = new HashMap<>();
 
     EndpointHandler(BankWorker worker) {
         this.worker = worker;
