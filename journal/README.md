@@ -19,6 +19,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The operator's and the participant's controls](account-controls.md)
 - [Positions, account lists, versions and usage](accounts-and-positions.md)
 - [What still grew with participants and holds](participants-and-hold-lists.md)
+- [Registering thousands of banks](bulk-settings.md)
 - [Delayed updates](delayed-updates.md)
 
 ## API and clients

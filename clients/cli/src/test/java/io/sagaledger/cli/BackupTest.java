@@ -418,6 +418,9 @@ class BackupTest {
         participantToken = operator.getResult("POST /v1/participants/bank/tokens", null, "")
                 .get("token")
                 .asText();
+        operator.getResult(
+                "PUT /v1/participants/pulling", null, "{'delivery':'pull','approves_credits':true,'max_streams':3}");
+        operator.getResult("PUT /v1/participants/pulling/availability", null, "{'available':false}");
         participants = operator.readJson("/v1/participants");
         fees = operator.readJson("/v1/fees");
         LongStream.rangeClosed(1, ACCOUNT_COUNT + 1)

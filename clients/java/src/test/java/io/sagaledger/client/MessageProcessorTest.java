@@ -10,6 +10,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+// These futures never fail.
+@SuppressWarnings("FutureReturnValueIgnored")
 class MessageProcessorTest implements MessageHandler {
     private final List<String> calls = new ArrayList<>();
     private final List<Throwable> failures = new ArrayList<>();

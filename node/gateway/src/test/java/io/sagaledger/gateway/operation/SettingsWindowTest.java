@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsWindowTest {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int CHANGE_COUNT = 10_000;
 
     private record Change(SettingsWindow.Start start, long endNanos) {}
