@@ -41,6 +41,9 @@ public final class Gateway implements AutoCloseable {
             ApplicationProtocolNames.HTTP_2,
             ApplicationProtocolNames.HTTP_1_1);
 
+    /** How many connections can be open beyond {@link GatewayLimits#maxConnections}, until the ones that they replace have closed. */
+    public static final int MAX_EXCESS_CONNECTIONS = 32;
+
     /** Limits how long one connection occupies its event loop: a read of 64 KiB takes about 1 ms to process. */
     private static final int MAX_READS_PER_ITERATION = 4;
 

@@ -28,6 +28,16 @@ public record GatewayLimits(
         checkPositive("participantOperationsPerSecond", participantOperationsPerSecond);
     }
 
+    public GatewayLimits withMaxConnections(int count) {
+        return new GatewayLimits(
+                maxBodyBytes,
+                maxLineBytes,
+                count,
+                idleTimeoutMillis,
+                maxOutstandingOperations,
+                participantOperationsPerSecond);
+    }
+
     private static void checkPositive(String name, long value) {
         if (value <= 0) {
             throw new IllegalArgumentException("%s=%d must be positive".formatted(name, value));

@@ -56,7 +56,7 @@ final class NodeApi {
                         new HistoryOrigin(config.cluster().id(), config.restorePoint()),
                         config.operatorTokenHash(),
                         tls == null ? null : tls::getApiContext,
-                        config.limits(),
+                        config.limits().withMaxConnections(context.resources.descriptors.apiConnectionCount()),
                         context.resources.memory.getRequestBudget()),
                 createBackend(),
                 apiLoops);

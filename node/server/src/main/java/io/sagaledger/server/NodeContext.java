@@ -92,6 +92,7 @@ final class NodeContext {
                 config.approvalHosts()::includesHost,
                 BackgroundResolver.INSTANCE,
                 resources.memory.getRequestBudget(),
+                resources.descriptors.endpointConnectionCount(),
                 logClock::getWallTime);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);

@@ -8,6 +8,7 @@ import io.sagaledger.memory.MemoryPlan.Part;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.health.DiskSpace;
 import io.sagaledger.server.health.MappedScratchSpace;
@@ -16,11 +17,12 @@ import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.transport.PeerTransport;
 
-/** Divides the node's memory and disk space among its components, and updates their limits as usage changes. */
+/** Divides the node's memory, disk space and file descriptors among its components, and updates their limits as usage changes. */
 final class NodeResources {
     /** For the checkpointed log that replicas keep for peers that lag. */
     private static final int POOL_TO_RETAINED_LOG_RATIO = 10;
 
+    final DescriptorBudget descriptors;
     final MemoryPlan memory;
     final DiskSpace diskSpace;
     final NodeCapacity capacity;
@@ -29,6 +31,12 @@ final class NodeResources {
     private final int replicaCount;
 
     NodeResources(NodeConfig config, Topology topology) {
+        descriptors = DescriptorBudget.divideLimit(
+                DescriptorBudget.readProcessLimit(),
+                topology.sharding().getGroupCount(),
+                config.nodes().size(),
+                config.tuning().apiThreadCount() + ApprovalPoster.THREAD_COUNT + 1,
+                config.limits().maxConnections());
         replicaCount = Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite());
         memory = MemoryPlan.createFromJvmLimits(replicaCount);
         diskSpace = new DiskSpace(config.dataDirectory(), Runtime.getRuntime().maxMemory());
@@ -40,7 +48,9 @@ final class NodeResources {
 
     StorageSizes createStorageSizes() {
         return StorageSizes.createForHeap(
-                Runtime.getRuntime().maxMemory() / replicaCount, memory.getLimitBytes(Part.KEY_FILTERS));
+                Runtime.getRuntime().maxMemory() / replicaCount,
+                memory.getLimitBytes(Part.KEY_FILTERS),
+                descriptors.cachedFileCount());
     }
 
     ConsensusConfig limitLogs(ConsensusConfig config) {

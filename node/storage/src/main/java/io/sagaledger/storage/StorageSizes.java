@@ -1,8 +1,6 @@
 package io.sagaledger.storage;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.sagaledger.storage.block.OpenBlock;
-import java.lang.management.ManagementFactory;
 
 /**
  * The sizes of files, buffers and snapshot copies. All but {@code blockRecordCount} may differ between nodes and between starts.
@@ -47,6 +45,7 @@ public record StorageSizes(
         int blockRecordCount) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
+    private static final int DEFAULT_CACHED_DESCRIPTOR_COUNT = 128;
 
     public static final StorageSizes DEFAULT = createDefault(1 << 16, 256 * MIB);
 
@@ -76,13 +75,19 @@ public record StorageSizes(
     }
 
     /** Shrinks each replica's table of recent keys, whose 24 bytes per key take at most a sixteenth of {@code heapBytesPerReplica}. */
-    public static StorageSizes createForHeap(long heapBytesPerReplica, long indexCacheBytes) {
-        return createDefault(
+    public static StorageSizes createForHeap(
+            long heapBytesPerReplica, long indexCacheBytes, int cachedDescriptorCount) {
+        return create(
                 Integer.highestOneBit(Math.clamp(heapBytesPerReplica / 16 / 24, 1 << 12, DEFAULT.recentKeyCount())),
-                indexCacheBytes);
+                indexCacheBytes,
+                cachedDescriptorCount);
     }
 
     public static StorageSizes createDefault(int recentKeyCount, long indexCacheBytes) {
+        return create(recentKeyCount, indexCacheBytes, DEFAULT_CACHED_DESCRIPTOR_COUNT);
+    }
+
+    private static StorageSizes create(int recentKeyCount, long indexCacheBytes, int cachedDescriptorCount) {
         return new StorageSizes(
                 4 * KIB,
                 MIB,
@@ -90,7 +95,7 @@ public record StorageSizes(
                 256 * MIB,
                 256 * KIB,
                 2 * MIB,
-                computeCachedDescriptorCount(),
+                cachedDescriptorCount,
                 recentKeyCount,
                 8,
                 1 << 22,
@@ -102,13 +107,5 @@ public record StorageSizes(
                 256 * KIB,
                 600,
                 OpenBlock.MAX_RECORD_COUNT);
-    }
-
-    /** The API's connections take up to half of the process's descriptors. */
-    private static int computeCachedDescriptorCount() {
-        long limit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : 0;
-        return Math.clamp(limit / 8, 64, 4_096);
     }
 }

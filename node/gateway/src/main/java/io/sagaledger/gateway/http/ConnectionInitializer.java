@@ -1,6 +1,5 @@
 package io.sagaledger.gateway.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,10 +19,11 @@ import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.EventExecutor;
+import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
-import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the pipeline of an accepted connection: TLS with ALPN, or cleartext with HTTP/2 by upgrade or prior knowledge. */
 public final class ConnectionInitializer extends ChannelInitializer<Channel> {
@@ -35,17 +35,11 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
     private static final int TLS_ENGINE_BYTES = 48 << 10;
 
-    /** The other half of the process's file descriptors is for storage, peers and approval endpoints. */
-    private static final long MAX_API_DESCRIPTORS =
-            ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                            && unix.getMaxFileDescriptorCount() > 1
-                    ? unix.getMaxFileDescriptorCount() / 2
-                    : Long.MAX_VALUE;
-
     private final GatewayConfig config;
     private final ChannelGroup connections;
     private final ConnectionShares shares;
     private final Map<EventExecutor, LoopServices> services;
+    private volatile @Nullable AcceptLimiter acceptLimiter;
 
     /** The objects that the connections of one event loop share. */
     public record LoopServices(
@@ -68,8 +62,11 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             @Override
             protected void initChannel(Channel listener) {
                 LoopServices own = Objects.requireNonNull(services.get(listener.eventLoop()));
+                var limiter = new AcceptLimiter(
+                        listener, (long) config.limits().maxConnections() + Gateway.MAX_EXCESS_CONNECTIONS);
+                acceptLimiter = limiter;
                 listener.config().setRecvByteBufAllocator(ArrivalTracker.createAcceptAllocator());
-                listener.pipeline().addLast(new ArrivalTracker(own.interruptions()));
+                listener.pipeline().addLast(new ArrivalTracker(own.interruptions()), limiter);
                 var _ = listener.closeFuture()
                         .addListener(_ -> services.values()
                                 .forEach(loop -> loop.interruptions().close()));
@@ -79,6 +76,10 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
+        AcceptLimiter limiter = acceptLimiter;
+        if (limiter != null) {
+            var _ = channel.closeFuture().addListener(_ -> limiter.recordClose());
+        }
         Connection connection = new Connection(
                 channel, Objects.requireNonNull(services.get(channel.eventLoop())), config.memoryBudget(), shares);
         shares.addConnection(connection);
@@ -100,12 +101,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
                                 : createAlpnNegotiator(connection),
                         http1Handler,
                         connection);
-        // Where descriptors are scarcer than memory, the budget's rules for sharing and eviction apply to them.
-        long descriptorBytes = config.memoryBudget().getCapacityBytes() / MAX_API_DESCRIPTORS;
-        connection
-                .getMemory()
-                .addBufferBytes(
-                        Math.max(descriptorBytes, CONNECTION_BYTES + (sslContext == null ? 0 : TLS_ENGINE_BYTES)));
+        connection.getMemory().addBufferBytes(CONNECTION_BYTES + (sslContext == null ? 0 : TLS_ENGINE_BYTES));
     }
 
     private CleartextHttp2ServerUpgradeHandler createCleartextNegotiator(

@@ -1,26 +1,24 @@
 package io.sagaledger.server.approval;
 
-import io.netty.resolver.AddressResolver;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The addresses of one host name. One that fails moves to the end. Confined to the resolver's event loop. */
 final class AddressSelector {
     private static final long LOOKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final AddressResolver<InetSocketAddress> resolver;
-    private final InetSocketAddress host;
+    private final Supplier<Future<List<InetSocketAddress>>> resolver;
     private final SequencedSet<InetSocketAddress> addresses = new LinkedHashSet<>();
     private Future<List<InetSocketAddress>> lookup;
     private long lookupNanos;
 
-    AddressSelector(AddressResolver<InetSocketAddress> resolver, InetSocketAddress host) {
+    AddressSelector(Supplier<Future<List<InetSocketAddress>>> resolver) {
         this.resolver = resolver;
-        this.host = host;
         lookup = startLookup();
     }
 
@@ -48,7 +46,7 @@ final class AddressSelector {
 
     private Future<List<InetSocketAddress>> startLookup() {
         lookupNanos = System.nanoTime();
-        Future<List<InetSocketAddress>> result = resolver.resolveAll(host);
+        Future<List<InetSocketAddress>> result = resolver.get();
         return result.addListener(_ -> {
             if (result.isSuccess()) {
                 addresses.retainAll(result.getNow());

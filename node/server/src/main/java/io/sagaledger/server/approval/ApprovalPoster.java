@@ -31,16 +31,23 @@ import org.slf4j.LoggerFactory;
 public final class ApprovalPoster implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
+    public static final int THREAD_COUNT = 1;
+
     private static final Logger LOG = LoggerFactory.getLogger(ApprovalPoster.class);
+    private static final int MAX_POSTS_PER_PARTICIPANT = 1_024;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final EventLoopGroup group = EventLoops.createGroup("approval", 1);
+    private final EventLoopGroup group = EventLoops.createGroup("approval", THREAD_COUNT);
     private final EventLoop eventLoop = group.next();
     private final ApprovalCodec codec = new ApprovalCodec();
     private final SslContext sslContext;
     private final Duration timeout;
     private final AddressResolver<InetSocketAddress> resolver;
     private final MemoryBudget memoryBudget;
+    private final ConnectionBudget connections;
+    private final int maxConnectionCount;
+    private final Map<String, Integer> openPostCountsByParticipant = new HashMap<>();
+    private int openPostCount;
     private final InstantSource clock;
     private final Predicate<String> hostFilter;
     private final Map<EndpointId, Endpoint> endpoints = new HashMap<>();
@@ -70,7 +77,10 @@ public final class ApprovalPoster implements AutoCloseable {
             Predicate<String> hostFilter,
             AddressResolverGroup<InetSocketAddress> resolvers,
             MemoryBudget memoryBudget,
+            int maxConnectionCount,
             InstantSource clock) {
+        this.maxConnectionCount = maxConnectionCount;
+        connections = new ConnectionBudget(maxConnectionCount);
         this.clock = clock;
         this.resolver = resolvers.getResolver(eventLoop);
         this.memoryBudget = memoryBudget;
@@ -105,8 +115,12 @@ public final class ApprovalPoster implements AutoCloseable {
                 () -> post.recordFailure("no response within " + timeoutMillis + " ms"),
                 timeoutMillis,
                 TimeUnit.MILLISECONDS);
+        int freeCount = maxConnectionCount - openPostCount++;
+        int ownCount = openPostCountsByParticipant.merge(participant.name(), 1, Integer::sum);
         post.result().whenComplete((_, failure) -> {
             timer.cancel(false);
+            openPostCount--;
+            openPostCountsByParticipant.merge(participant.name(), -1, Integer::sum);
             post.memory().releaseAllBytes();
             postCountsByParticipant.merge(
                     participant.name(), new PostCounts(1, failure == null ? 0 : 1), PostCounts::addCounts);
@@ -114,6 +128,11 @@ public final class ApprovalPoster implements AutoCloseable {
                 reportFailure(participant.name(), failure);
             }
         });
+        // A participant may have as many posts open as remain free, so the one with the most waits first.
+        if (ownCount > Math.min(freeCount, MAX_POSTS_PER_PARTICIPANT)) {
+            post.recordUnavailable("the open posts exceed their share of the node's connections");
+            return;
+        }
         try {
             Endpoint endpoint = getEndpoint(participant, post.batch().role());
             if (hostFilter.test(endpoint.getHost())) {
@@ -136,7 +155,7 @@ public final class ApprovalPoster implements AutoCloseable {
                 new EndpointId(participant.name(), role),
                 (_, current) -> current != null && current.getUrl().equals(url)
                         ? current
-                        : new Endpoint(url, eventLoop, sslContext, resolver, codec, clock));
+                        : new Endpoint(url, eventLoop, sslContext, resolver, codec, connections, clock));
     }
 
     private void reportFailure(String participant, Throwable failure) {

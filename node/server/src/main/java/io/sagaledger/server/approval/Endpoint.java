@@ -5,10 +5,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -23,6 +22,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.resolver.AddressResolver;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.gateway.http.BoundedHeadersFactory;
 import io.sagaledger.replica.EndpointBatch;
@@ -30,22 +30,24 @@ import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The connections to one participant's approval URL. All methods run on the poster's event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches the post's result, at the latest as a timeout.
-final class Endpoint extends AbstractChannelPoolHandler {
+final class Endpoint {
     static final int MAX_RESPONSE_BYTES = 2 << 20;
 
     private static final String SIGNATURE_HEADER = "Sagaledger-Signature";
     private static final int MAX_HEADER_BYTES = 32 << 10;
-    private static final int MAX_CONNECTIONS = 128;
-    private static final int MAX_WAITING_POSTS = 1024;
     /** Below the keep-alive timeout of common servers, so that a post rarely races with the server's close. */
     private static final int IDLE_TIMEOUT_SECONDS = 4;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 800;
+    /** An endpoint that does not read must not keep a descriptor for which another waits. */
+    private static final int CLOSE_TIMEOUT_MILLIS = 10;
     /** Ends just before the owner repeats the post's lines, so that they use a new connection and the next address. */
     private static final long SUSPICION_DELAY_NANOS = EndpointBatch.REPEAT_DELAY_NANOS * 9 / 10;
     /** The buffers of TLS and HTTP. */
@@ -70,7 +72,12 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private final SslContext sslContext;
     private final ApprovalCodec codec;
     private final InstantSource clock;
-    private final FixedChannelPool pool;
+    private final EventLoop eventLoop;
+    private final Bootstrap bootstrap;
+    private final ConnectionBudget budget;
+    /** The most recently used one is last, so that the others close as idle when the load falls. */
+    private final ArrayDeque<Channel> idleChannels = new ArrayDeque<>();
+
     private final AddressSelector addresses;
     private final ReadPacer pacer = new ReadPacer();
     /** Connections of earlier generations are not reused. */
@@ -82,8 +89,11 @@ final class Endpoint extends AbstractChannelPoolHandler {
             SslContext sslContext,
             AddressResolver<InetSocketAddress> resolver,
             ApprovalCodec codec,
+            ConnectionBudget budget,
             InstantSource clock) {
         this.clock = clock;
+        this.eventLoop = eventLoop;
+        this.budget = budget;
         this.codec = codec;
         this.url = url;
         this.sslContext = sslContext;
@@ -91,19 +101,17 @@ final class Endpoint extends AbstractChannelPoolHandler {
         int defaultPort = (secure ? HttpScheme.HTTPS : HttpScheme.HTTP).port();
         String host = url.getHost().replace("[", "").replace("]", "");
         address = InetSocketAddress.createUnresolved(host, url.getPort() < 0 ? defaultPort : url.getPort());
-        Bootstrap bootstrap = new Bootstrap()
+        bootstrap = new Bootstrap()
                 .group(eventLoop)
                 .channel(EventLoops.getSocketChannelType())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-        addresses = new AddressSelector(resolver, address);
-        pool =
-                new FixedChannelPool(
-                        bootstrap, this, this::checkReusable, null, -1, MAX_CONNECTIONS, MAX_WAITING_POSTS) {
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
                     @Override
-                    protected ChannelFuture connectChannel(Bootstrap channelBootstrap) {
-                        return openConnection(channelBootstrap);
+                    protected void initChannel(Channel channel) {
+                        addHandlers(channel);
                     }
-                };
+                });
+        addresses = new AddressSelector(() -> lookUpAddresses(resolver));
     }
 
     URI getUrl() {
@@ -114,12 +122,12 @@ final class Endpoint extends AbstractChannelPoolHandler {
         return address.getHostString();
     }
 
-    @Override
-    public void channelCreated(Channel channel) {
+    private void addHandlers(Channel channel) {
         channel.pipeline().addLast(pacer);
         if (secure) {
-            channel.pipeline()
-                    .addLast(sslContext.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+            SslHandler tls = sslContext.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+            tls.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
+            channel.pipeline().addLast(tls);
         }
         channel.pipeline()
                 .addLast(
@@ -143,23 +151,54 @@ final class Endpoint extends AbstractChannelPoolHandler {
         }
     }
 
-    private ChannelFuture openConnection(Bootstrap bootstrap) {
+    /** The resolver needs a socket too. */
+    private Future<List<InetSocketAddress>> lookUpAddresses(AddressResolver<InetSocketAddress> resolver) {
+        Promise<List<InetSocketAddress>> result = eventLoop.newPromise();
+        result.addListener(_ -> budget.releaseDescriptor());
+        budget.acquireDescriptor(eventLoop, () -> resolver.resolveAll(address, result));
+        return result;
+    }
+
+    private void acquireConnection(ApprovalPost post) {
+        long suspicionNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;
+        for (Channel channel = idleChannels.pollLast(); channel != null; channel = idleChannels.pollLast()) {
+            if (budget.removeIdleChannel(channel)
+                    && channel.isActive()
+                    && channel.attr(ORIGIN).get().poolGeneration() == poolGeneration) {
+                useConnection(channel, post, suspicionNanos);
+                return;
+            }
+            channel.close();
+        }
+        budget.acquireDescriptor(eventLoop, () -> openConnection(post, suspicionNanos));
+    }
+
+    private void openConnection(ApprovalPost post, long suspicionNanos) {
+        if (post.result().isDone()) {
+            budget.releaseDescriptor();
+            return;
+        }
         InetSocketAddress target = addresses.getPreferredAddress();
         ChannelFuture connected =
                 bootstrap.attr(ORIGIN, new Origin(target, poolGeneration)).connect(target);
-        return connected.addListener(_ -> {
-            if (!connected.isSuccess()) {
+        Channel channel = connected.channel();
+        connected.addListener(_ -> {
+            if (connected.isSuccess()) {
+                channel.closeFuture().addListener(_ -> removeConnection(channel));
+                useConnection(channel, post, suspicionNanos);
+            } else {
+                // Netty closes the socket after this listener, so the next connection waits for a later task.
+                eventLoop.execute(budget::releaseDescriptor);
                 addresses.recordFailure(target);
+                post.recordUnavailable(connected.cause().toString());
             }
         });
     }
 
-    private Future<Boolean> checkReusable(Channel channel) {
-        boolean reusable = channel.isActive() && channel.attr(ORIGIN).get().poolGeneration() == poolGeneration;
-        if (!reusable) {
-            channel.close();
-        }
-        return channel.eventLoop().newSucceededFuture(reusable);
+    private void removeConnection(Channel channel) {
+        idleChannels.remove(channel);
+        budget.removeIdleChannel(channel);
+        budget.releaseDescriptor();
     }
 
     /** The cause of one silent connection, such as a dead host or a firewall's restart, usually affects the whole pool. */
@@ -168,25 +207,21 @@ final class Endpoint extends AbstractChannelPoolHandler {
         poolGeneration = Math.max(poolGeneration, origin.poolGeneration() + 1);
     }
 
-    private void acquireConnection(ApprovalPost post) {
-        long suspicionNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;
-        runOnSuccess(pool.acquire(), post, channel -> {
-            Origin origin = channel.attr(ORIGIN).get();
-            Future<?> timer = channel.eventLoop()
-                    .schedule(
-                            () -> suspectConnection(origin), suspicionNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            post.result().whenComplete((_, failure) -> {
-                timer.cancel(false);
-                releaseChannel(channel, failure == null || failure instanceof LeaseExpiredException);
-            });
-            SslHandler tls = channel.pipeline().get(SslHandler.class);
-            if (tls == null) {
-                writeRequest(channel, post);
-            } else {
-                // A write during the TLS handshake would be buffered past its lease check.
-                runOnSuccess(tls.handshakeFuture(), post, _ -> writeRequest(channel, post));
-            }
+    private void useConnection(Channel channel, ApprovalPost post, long suspicionNanos) {
+        Origin origin = channel.attr(ORIGIN).get();
+        Future<?> timer = eventLoop.schedule(
+                () -> suspectConnection(origin), suspicionNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        post.result().whenComplete((_, failure) -> {
+            timer.cancel(false);
+            releaseChannel(channel, failure == null || failure instanceof LeaseExpiredException);
         });
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null) {
+            writeRequest(channel, post);
+        } else {
+            // A write during the TLS handshake would be buffered past its lease check.
+            runOnSuccess(tls.handshakeFuture(), post, _ -> writeRequest(channel, post));
+        }
     }
 
     private static <T> void runOnSuccess(Future<T> step, ApprovalPost post, Consumer<T> nextStep) {
@@ -203,8 +238,11 @@ final class Endpoint extends AbstractChannelPoolHandler {
         if (!reusable) {
             addresses.recordFailure(channel.attr(ORIGIN).get().address());
             channel.close();
+        } else if (channel.isActive() && budget.tryAddIdleChannel(channel)) {
+            idleChannels.add(channel);
+        } else {
+            channel.close();
         }
-        pool.release(channel);
     }
 
     private void writeRequest(Channel channel, ApprovalPost post) {

@@ -67,6 +67,7 @@ class ApprovalPosterTest {
     private final List<ReceivedPost> posts = new CopyOnWriteArrayList<>();
     private final List<InetAddress> hostAddresses = new CopyOnWriteArrayList<>(List.of(ANY_PORT.getAddress()));
     private MemoryBudget memoryBudget = new MemoryBudget(128 << 20);
+    private int maxConnectionCount = 256;
     private HttpServer server;
     private ApprovalPoster poster;
 
@@ -291,6 +292,19 @@ class ApprovalPosterTest {
         }
     }
 
+    @Test
+    void replacesAnIdleConnectionAtTheLimitOfDescriptors() throws IOException {
+        maxConnectionCount = 1;
+        replacePoster(Duration.ofMinutes(5), _ -> true);
+        String url = serveResponse(200, APPROVED_LINE);
+
+        for (String participant : List.of("first", "second", "first")) {
+            poster.postBatch(createBatch(participant, url, Long.MAX_VALUE)).join();
+        }
+
+        assertThat(posts).map(ReceivedPost::clientPort).hasSize(3).doesNotHaveDuplicates();
+    }
+
     /** At 16 MB/s, 10 connections that read at once need over 1 s for these responses, and 0.1 s if each has a rate of its own. */
     @ParameterizedTest
     @CsvSource({"1,30000", "2000000,1"})
@@ -378,7 +392,14 @@ class ApprovalPosterTest {
                 }.asAddressResolver();
             }
         };
-        return new ApprovalPoster(sslContext, timeout, isAllowedHost, resolvers, memoryBudget, InstantSource.system());
+        return new ApprovalPoster(
+                sslContext,
+                timeout,
+                isAllowedHost,
+                resolvers,
+                memoryBudget,
+                maxConnectionCount,
+                InstantSource.system());
     }
 
     private void replacePoster(Duration timeout, Predicate<String> isAllowedHost) throws IOException {

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.wal;
 
 import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
@@ -11,13 +12,21 @@ import java.io.IOException;
  */
 record WalFile(String name, StorageFile file, long salt) {
     private static final int READ_BYTES = 256 << 10;
+    private static final int MAX_OPEN_FILE_COUNT = 8;
 
-    static WalFile open(Directory directory, String name) throws IOException {
-        return new WalFile(name, directory.openFile(name), directory.getSalt() + Checksums.deriveSalt(name));
+    /** The number of files grows with the log, but only the newest ones are in use. */
+    static DescriptorCache createDescriptorCache() {
+        return new DescriptorCache(MAX_OPEN_FILE_COUNT);
     }
 
-    static WalFile create(Directory directory, String name) throws IOException {
-        return new WalFile(name, directory.createFile(name), directory.getSalt() + Checksums.deriveSalt(name));
+    static WalFile open(Directory directory, String name, DescriptorCache descriptors) throws IOException {
+        return new WalFile(
+                name, directory.openCachedFile(name, descriptors), directory.getSalt() + Checksums.deriveSalt(name));
+    }
+
+    static WalFile create(Directory directory, String name, DescriptorCache descriptors) throws IOException {
+        directory.closeFile(directory.createFile(name));
+        return open(directory, name, descriptors);
     }
 
     /** Returns the whole file. A read error can be temporary, so it is thrown instead of counting as damage. */

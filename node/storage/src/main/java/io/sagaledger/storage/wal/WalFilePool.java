@@ -1,6 +1,7 @@
 package io.sagaledger.storage.wal;
 
 import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.task.IoTask;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class WalFilePool {
     private final long bootNonce;
     private final StorageSizes sizes;
     private final Consumer<IoTask> background;
+    private final DescriptorCache descriptors = WalFile.createDescriptorCache();
     private final Queue<WalFile> spareFiles = new ConcurrentLinkedQueue<>();
     private final AtomicLong fileCount = new AtomicLong();
     private final AtomicBoolean preallocating = new AtomicBoolean();
@@ -107,7 +109,7 @@ final class WalFilePool {
         do {
             name = Long.toHexString(bootNonce) + "-" + fileCount.incrementAndGet() + FILE_SUFFIX;
         } while (existingNames.contains(name));
-        WalFile file = WalFile.create(directory, name);
+        WalFile file = WalFile.create(directory, name, descriptors);
         directory.syncEntries();
         return file;
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.wal;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
 import io.sagaledger.storage.file.Witness;
@@ -30,10 +31,11 @@ final class WalScan {
     /** Reads and verifies the log without changing it. */
     static WalScan scanDirectory(Directory directory) throws IOException {
         WalScan scan = new WalScan(directory);
+        DescriptorCache descriptors = WalFile.createDescriptorCache();
         List<Batch> batches = new ArrayList<>();
         for (String name : directory.listFiles()) {
             if (name.endsWith(WalFilePool.FILE_SUFFIX)) {
-                WalFile file = WalFile.open(directory, name);
+                WalFile file = WalFile.open(directory, name, descriptors);
                 scan.files.add(file);
                 findBatches(file, batches);
             }
