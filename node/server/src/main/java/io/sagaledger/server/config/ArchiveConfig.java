@@ -4,6 +4,7 @@ import io.sagaledger.archive.KeyRing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +22,16 @@ public record ArchiveConfig(
     public static final String READ_ONLY_URL = "read_only_archive_url";
 
     private static final int DEFAULT_BACKUP_INTERVAL_SECONDS = 15;
-    private static final int MAX_BACKUP_INTERVAL_SECONDS = 3600;
     private static final int DEFAULT_BACKUP_DAYS = 7;
-    private static final int MAX_BACKUP_DAYS = 36_500;
 
-    static ArchiveConfig parseSection(ConfigSection root, Path nodeDirectory) {
+    static ArchiveConfig createFrom(ConfigFile file, Path nodeDirectory) {
         return new ArchiveConfig(
-                root.hasKey(KEY_FILE)
-                        ? checkKeyFile(nodeDirectory.resolve(root.getString(KEY_FILE)))
-                        : nodeDirectory.resolve(DEFAULT_KEY_FILE_NAME),
-                root.hasKey(READ_ONLY_URL) ? root.getString(READ_ONLY_URL) : null,
-                Duration.ofSeconds(root.getInt(
-                        "backup_interval_s", 1, MAX_BACKUP_INTERVAL_SECONDS, DEFAULT_BACKUP_INTERVAL_SECONDS)),
-                Duration.ofDays(root.getInt("backup_days", 1, MAX_BACKUP_DAYS, DEFAULT_BACKUP_DAYS)));
+                file.archiveKeyFile() == null
+                        ? nodeDirectory.resolve(DEFAULT_KEY_FILE_NAME)
+                        : checkKeyFile(nodeDirectory.resolve(file.archiveKeyFile())),
+                file.readOnlyArchiveUrl(),
+                Duration.ofSeconds(Objects.requireNonNullElse(file.backupIntervalS(), DEFAULT_BACKUP_INTERVAL_SECONDS)),
+                Duration.ofDays(Objects.requireNonNullElse(file.backupDays(), DEFAULT_BACKUP_DAYS)));
     }
 
     private static Path checkKeyFile(Path file) {

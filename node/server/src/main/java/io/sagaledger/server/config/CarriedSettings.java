@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CarriedSettings(ObjectNode values) {
     private static final String WORKER_THREADS = "worker_threads";
+    private static final String RETENTION_HOURS = "retention_hours";
     private static final String TLS = "tls";
     private static final Set<String> GENERATED_TLS_FILES =
             Set.of(TlsFiles.CA_CERTIFICATE_FILE, TlsFiles.CERTIFICATE_FILE, TlsFiles.PRIVATE_KEY_FILE);
@@ -35,7 +36,7 @@ public record CarriedSettings(ObjectNode values) {
         if (values.path(TLS).valueStream().map(JsonNode::asText).allMatch(GENERATED_TLS_FILES::contains)) {
             values.remove(TLS);
         }
-        return new CarriedSettings(values);
+        return new CarriedSettings(values.removeIf(value -> value.isObject() && value.isEmpty()));
     }
 
     public static CarriedSettings createEmpty() {
@@ -47,9 +48,7 @@ public record CarriedSettings(ObjectNode values) {
     }
 
     public @Nullable Integer getRetentionHours() {
-        return values.has(ConfigLoader.RETENTION_HOURS)
-                ? values.path(ConfigLoader.RETENTION_HOURS).asInt()
-                : null;
+        return values.has(RETENTION_HOURS) ? values.path(RETENTION_HOURS).asInt() : null;
     }
 
     /** Returns, as YAML lines, the settings that name paths, files or addresses of the source cluster's hosts. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ public final class ClusterDirectory {
     private final Path clusterFile;
     private final List<String> configLines;
     private final ObjectNode clusterRoot;
+    private final ConfigFile config;
     private final List<NodeAddress> addresses;
 
     public ClusterDirectory(Path directory) throws IOException {
@@ -45,7 +47,8 @@ public final class ClusterDirectory {
         clusterFile = this.directory.resolve(ClusterInitializer.CLUSTER_FILE);
         configLines = Files.readAllLines(configFile);
         clusterRoot = readClusterFile();
-        addresses = ConfigLoader.loadAddresses(configFile);
+        config = ConfigFile.readFrom(configFile);
+        addresses = ConfigLoader.listAddresses(config);
     }
 
     /** Returns the address that {@code node} had when the directory was opened. */
@@ -81,7 +84,8 @@ public final class ClusterDirectory {
 
     /** Returns the archive's key file if {@code node} lacks it. */
     public Optional<Path> findMissingArchiveKeyFile(int node) throws IOException {
-        return Optional.of(ConfigLoader.loadArchiveKeyFile(configFile))
+        return Optional.of(Path.of(
+                        Objects.requireNonNullElse(config.archiveKeyFile(), ArchiveConfig.DEFAULT_KEY_FILE_NAME)))
                 .filter(file -> !Files.exists(getNodeDirectory(node).resolve(file)));
     }
 
@@ -115,8 +119,7 @@ public final class ClusterDirectory {
         List<String> lines = new ArrayList<>(configLines);
         // The initial nodes stay in the configuration, because a node with an empty disk starts from the initial
         // placement.
-        if (findAddress(node).isPresent()
-                && NodeIds.getIndexInSite(node) >= ConfigLoader.loadInitialNodesPerSite(configFile)) {
+        if (findAddress(node).isPresent() && NodeIds.getIndexInSite(node) >= config.initialNodesPerSite()) {
             lines.remove(findConfigLine(node));
         }
         return () -> saveFiles(lines, root -> {

@@ -1,6 +1,6 @@
 package io.sagaledger.server.config;
 
-/** An invalid configuration. The message names the key or option and its value. */
+/** An invalid configuration. The message names the key or option, and its value unless that can be a secret. */
 public final class ConfigException extends IllegalArgumentException {
     public ConfigException(String message) {
         super(message);
