@@ -31,6 +31,11 @@ public final class NodeCapacity {
     private final Map<Integer, Usage> usageByShard = new HashMap<>();
     private long totalTableBytes;
     private long totalInFlightBytes;
+
+    /** The sum of all shards' charged bytes at a reserve of {@code chargedReserveBytes} each. */
+    private long totalChargedBytes;
+
+    private long chargedReserveBytes;
     private final AtomicLong appliedLogBytes = new AtomicLong();
     private volatile long diskReserveBytes = ShardCapacity.UNLIMITED_BYTES;
 
@@ -63,7 +68,9 @@ public final class NodeCapacity {
 
     public synchronized void recordUsage(int shard, long tableBytes, long inFlightBytes) {
         subtractUsage(shard);
-        usageByShard.put(shard, new Usage(tableBytes, inFlightBytes));
+        var usage = new Usage(tableBytes, inFlightBytes);
+        usageByShard.put(shard, usage);
+        totalChargedBytes += usage.getChargedBytes(chargedReserveBytes);
         totalTableBytes += tableBytes;
         totalInFlightBytes += inFlightBytes;
         memory.recordUsage(Part.STATE, totalTableBytes);
@@ -77,6 +84,7 @@ public final class NodeCapacity {
     private void subtractUsage(int shard) {
         Usage usage = usageByShard.remove(shard);
         if (usage != null) {
+            totalChargedBytes -= usage.getChargedBytes(chargedReserveBytes);
             totalTableBytes -= usage.tableBytes();
             totalInFlightBytes -= usage.inFlightBytes();
         }
@@ -93,10 +101,13 @@ public final class NodeCapacity {
         double baseWeight = MIN_WEIGHT_BYTES + (double) totalInFlightBytes / shardCount;
         double share = (baseWeight + usage.inFlightBytes()) / (baseWeight * shardCount + totalInFlightBytes);
         long reservedBytes = (long) (RESERVED_FRACTION * getMaxTableBytes() / shardCount);
-        long freeBytes = getMaxTableBytes()
-                - usageByShard.values().stream()
-                        .mapToLong(other -> other.getChargedBytes(reservedBytes))
-                        .sum();
+        if (reservedBytes != chargedReserveBytes) {
+            chargedReserveBytes = reservedBytes;
+            totalChargedBytes = usageByShard.values().stream()
+                    .mapToLong(other -> other.getChargedBytes(reservedBytes))
+                    .sum();
+        }
+        long freeBytes = getMaxTableBytes() - totalChargedBytes;
         return new ShardCapacity(
                 Math.max(0, usage.getChargedBytes(reservedBytes) + (long) (share * freeBytes)),
                 reservedBytes,
