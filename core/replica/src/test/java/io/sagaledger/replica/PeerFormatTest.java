@@ -7,7 +7,6 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Coded;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
-import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.channel.ChannelOrigin;
 import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.Principal;
@@ -29,10 +28,9 @@ class PeerFormatTest {
     @Test
     void pinsEnumCodes() {
         assertThat(describeCodes(MessageType.values()))
-                .isEqualTo(
-                        "PING=1 PONG=2 CALL=3 REPLY=4 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_MESSAGE=9 "
-                                + "CHANNEL_PROBE=10 CHANNEL_POSITION=11 RELAY_OFFER=12 RELAY_REQUEST=13 RELAYED_MESSAGE=14 PROPOSE_SUSPENSION=20 CAPACITY=21 "
-                                + "UPLOAD_OFFER=24 UPLOAD_GRANT=25 PROPOSE_ARCHIVE_UPDATE=26 FORWARD_FENCE=15 CHANNEL_ANNOUNCEMENT=16 CHANNEL_DEGRADATION=17");
+                .isEqualTo("PING=1 PONG=2 CALL=3 REPLY=4 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_ROWS=9 "
+                        + "PROPOSE_SUSPENSION=20 CAPACITY=21 "
+                        + "UPLOAD_OFFER=24 UPLOAD_GRANT=25 PROPOSE_ARCHIVE_UPDATE=26 FORWARD_FENCE=15");
         assertThat(describeCodes(ForwardRefusal.values()))
                 .isEqualTo("UNAVAILABLE=1 OVERLOADED=2 DESTINATION_BLOCKED=3 NO_CAPACITY=4 KEY_USED=5 UNDECODABLE=6");
         assertThat(describeCodes(Refusal.Kind.values()))
@@ -51,14 +49,13 @@ class PeerFormatTest {
 
         new ForwardedWrite(0, 9, 4, new Principal(1, 2), new TestRequest(3))
                 .writeTo(context.beginMessage(1, MessageType.FORWARD, 2));
-        new ChannelMessage(1, 300, new ByteReader(new byte[] {7}))
-                .writeTo(context.beginMessage(1, MessageType.CHANNEL_MESSAGE, 3));
+        context.beginMessage(1, MessageType.PROPOSE_CUT, 3).writeVarLong(300);
         context.sendFrames();
 
         assertThat(frames.stream().map(HexFormat.of()::formatHex))
                 .containsExactly("00" + "0100000000000000" + "01"
                         + "10000000" + "0502" + "0900000000000000" + "04" + "0102" + "010103"
-                        + "07000000" + "0903" + "01" + "ac02" + "0107");
+                        + "04000000" + "0703" + "ac02");
     }
 
     @Test

@@ -4,15 +4,40 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 
-/** A logged step in the reconciliation of the channels with {@code peerShard}. */
+/** A logged change of the channels: an acknowledgement, or a step in the reconciliation with a peer. It starts with a peer and a code. */
 public sealed interface ChannelControl {
     int SUSPEND_CODE = 1;
     int LEVEL_2_FINDINGS_CODE = 2;
     int LEVEL_2_RESUME_CODE = 3;
     int FINDINGS_CODE = 4;
     int RESUME_CODE = 5;
+    int ACKNOWLEDGE_CODE = 6;
 
     int peerShard();
+
+    /** Trims the outbox of each of {@code peerShards}, which ascend, through the sequence at the same index. Only from level 5. */
+    record Acknowledge(int[] peerShards, long[] sequences) implements ChannelControl {
+        @Override
+        public int peerShard() {
+            return peerShards[0];
+        }
+
+        private static Acknowledge readFrom(int firstPeerShard, ByteReader reader) {
+            long[] sequences = reader.readVarLongs();
+            int[] peerShards = new int[sequences.length];
+            for (int index = 0; index < peerShards.length; index++) {
+                peerShards[index] = index == 0 ? firstPeerShard : peerShards[index - 1] + reader.readVarInt();
+            }
+            return new Acknowledge(peerShards, sequences);
+        }
+
+        private void writeBody(ByteWriter writer) {
+            writer.writeVarLongs(sequences);
+            for (int index = 1; index < peerShards.length; index++) {
+                writer.writeVarLong(peerShards[index] - peerShards[index - 1]);
+            }
+        }
+    }
 
     /** The peer has started {@code peerGeneration}. */
     record Suspend(int peerShard, long peerGeneration, long divergenceMillis) implements ChannelControl {}
@@ -28,6 +53,7 @@ public sealed interface ChannelControl {
         int peerShard = reader.readVarInt();
         int code = reader.readByte();
         return switch (code) {
+            case ACKNOWLEDGE_CODE -> Acknowledge.readFrom(peerShard, reader);
             case SUSPEND_CODE -> new Suspend(peerShard, reader.readVarLong(), reader.readVarLong());
             case FINDINGS_CODE -> new Findings(peerShard, ChannelPosition.readFrom(reader), reader.readBytes());
             case RESUME_CODE ->
@@ -51,6 +77,10 @@ public sealed interface ChannelControl {
     default void writeTo(ByteWriter writer) {
         writer.writeVarLong(peerShard());
         switch (this) {
+            case Acknowledge acknowledgement -> {
+                writer.writeByte(ACKNOWLEDGE_CODE);
+                acknowledgement.writeBody(writer);
+            }
             case Suspend suspend -> {
                 writer.writeByte(SUSPEND_CODE);
                 writer.writeVarLong(suspend.peerGeneration());

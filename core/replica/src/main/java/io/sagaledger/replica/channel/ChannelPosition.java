@@ -17,7 +17,7 @@ public record ChannelPosition(
             new ChannelPosition(0, 0, new Mark(0, 0), new Mark(0, 0), 0, ChannelOrigin.ZERO);
 
     /** More messages than an abandoned generation can have sent. */
-    private static final long SEQUENCE_JUMP = 1L << 32;
+    static final long SEQUENCE_JUMP = 1L << 32;
 
     /** The last message of a channel. A recovery can commit entries that a lost epoch had replaced, so the sequence does not identify it. */
     public record Mark(long sequence, long epoch) {
@@ -69,8 +69,8 @@ public record ChannelPosition(
     }
 
     /**
-     * Returns whether one shard applied a message that the other no longer knows, or forgot one that the other has trimmed. If an
-     * acknowledgement trimmed it, the shard also forgot the message that carried the acknowledgement.
+     * Returns whether one shard applied a message that the other no longer knows, or forgot one that the other has trimmed. If a
+     * message's acknowledgement trimmed it, the shard also forgot that message. A logged acknowledgement advances the origin.
      */
     public boolean showsLoss(ChannelPosition peer) {
         return contradictsSender(peer) || peer.contradictsSender(this);

@@ -1,222 +1,171 @@
 package io.sagaledger.replica.channel;
 
-import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.consensus.GroupStatus;
-import io.sagaledger.consensus.Health;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's end of the channels to its shard. The owner subscribes to the messages, and logs them without duplicates or gaps. A
- * follower subscribes only while its {@link ChannelRelay} needs them.
+ * A replica's end of the channels to its shard. Every replica reports what it has applied to the sources in its site. The owner passes the
+ * messages to its {@link ChannelInbox}. A follower keeps no state per channel, and only passes rows between a source and the owner.
  */
 public final class ChannelReceiver {
-    private static final long REQUEST_INTERVAL_NANOS = 500_000_000;
-    private static final int MAX_INBOX_MESSAGES = 1 << 17;
-
     private final HostContext context;
+    private final ChannelPorts ports;
     private final ReplicaView replica;
-    private final Supplier<ChannelState> channels;
-    private final MessageProposer proposer;
-    private final ChannelRelay relay;
-    private final Inbox[] inboxes;
-    /** By source, the last message that the owner has added to an entry. */
-    private final long[] proposedSequences;
+    private final int shard;
+    private final ChannelLinks links;
+    private final ResendGuard resendRequests;
+    private final long[] nextSubscriptionNanos;
+    private final SiteSubscriptions subscribedSites = new SiteSubscriptions();
 
-    private final BitSet unproposedSources = new BitSet();
+    private @Nullable ChannelInbox inbox;
+    private int ownerSite = NodeIds.NONE;
 
-    private static final class Inbox {
-        /** The messages that the owner could not add to an entry when they arrived. */
-        final MessageQueue messages = new MessageQueue();
-
-        long nextPositionNanos = Long.MIN_VALUE;
-        long nextRelayRequestNanos = Long.MIN_VALUE;
-    }
-
-    public ChannelReceiver(
-            HostContext context, ReplicaView replica, Supplier<ChannelState> channels, MessageProposer proposer) {
+    ChannelReceiver(
+            HostContext context,
+            ChannelPorts ports,
+            ChannelLinks links,
+            ResendGuard resendRequests,
+            long[] nextSubscriptionNanos) {
         this.context = context;
-        this.replica = replica;
-        this.channels = channels;
-        this.proposer = proposer;
-        relay = new ChannelRelay(context, replica, channels);
-        inboxes = new Inbox[context.getTopology().sharding().getGroupCount()];
-        proposedSequences = new long[inboxes.length];
-        Arrays.setAll(inboxes, _ -> new Inbox());
-    }
-
-    /** Handles a message from a replica of its source. */
-    public void onMessage(PeerLink link, ChannelMessage message) {
-        int source = message.source();
-        if (replica.isOwner()) {
-            if (!acceptMessage(message) && message.sequence() > getReceivedSequence(source)) {
-                sendPositionIfDue(link, source);
-            }
-        } else if (relay.isRelaying(source)) {
-            relay.relayMessage(message);
-        } else {
-            sendPositionIfDue(link, source);
-        }
-    }
-
-    public void onRelayedMessage(PeerLink link, ChannelMessage message) {
-        // If the relay was first, it is still needed.
-        if (replica.isOwner()
-                && acceptMessage(message)
-                && context.getNowNanos() >= inboxes[message.source()].nextRelayRequestNanos) {
-            requestRelay(link, message.source());
-        }
-    }
-
-    /** Returns false for a duplicate, a message after a gap, or a full inbox. */
-    private boolean acceptMessage(ChannelMessage message) {
-        if (tryPropose(message)) {
-            return true;
-        }
-        MessageQueue messages = getUnproposedMessages(message.source());
-        if (message.sequence() != messages.getLastSequence() + 1 || messages.size() >= MAX_INBOX_MESSAGES) {
-            return false;
-        }
-        messages.add(message.content());
-        unproposedSources.set(message.source());
-        return true;
-    }
-
-    private boolean tryPropose(ChannelMessage message) {
-        if (message.sequence() != proposedSequences[message.source()] + 1
-                || isSuspended(message.source())
-                || !proposer.tryAddMessage(message)) {
-            return false;
-        }
-        proposedSequences[message.source()]++;
-        return true;
-    }
-
-    /** Handles the news that a replica of {@code source}, which does not send its messages here, has those up to {@code sequence}. */
-    public void onAnnouncement(PeerLink link, int source, long sequence) {
-        if (replica.isOwner()) {
-            sendPosition(link, source);
-        } else {
-            relay.onAnnouncement(link.getNode(), source, sequence);
-        }
-    }
-
-    /** Handles an announcement that asks for this replica's position. */
-    public void onProbe(PeerLink link, int source, long sequence) {
-        relay.onAnnouncement(link.getNode(), source, sequence);
-        sendPosition(link, source);
-    }
-
-    private void sendPositionIfDue(PeerLink link, int source) {
-        if (context.getNowNanos() >= inboxes[source].nextPositionNanos) {
-            inboxes[source].nextPositionNanos = context.getNowNanos() + REQUEST_INTERVAL_NANOS;
-            sendPosition(link, source);
-        }
-    }
-
-    private void sendPosition(PeerLink link, int source) {
-        long appliedSequence = channels.get().getAppliedSequence(source);
-        // A relay asks for its resends itself, with the owner's position.
-        new ReceiverPosition(
-                        replica.getShard(),
-                        appliedSequence,
-                        replica.isOwner() ? getReceivedSequence(source) : Long.MAX_VALUE,
-                        replica.isOwner() || relay.isRelaying(source))
-                .sendTo(link, source);
-    }
-
-    public void onRelayOffer(PeerLink link, int source, long sequence) {
-        if (replica.isOwner() && getReceivedSequence(source) < sequence) {
-            requestRelay(link, source);
-        }
-    }
-
-    /** A source that is slow or stalls in cycles can delay every message, by less than it takes a follower to offer a relay. */
-    public void onSourceDegraded(int source) {
-        GroupStatus status = replica.getGroupStatus();
-        if (!replica.isOwner()
-                || status.health() == Health.DEGRADED
-                || context.getNowNanos() < inboxes[source].nextRelayRequestNanos) {
-            return;
-        }
-        IntStream.range(0, NodeIds.SITE_COUNT)
-                .filter(site -> site != context.getSite() && (status.servingSiteMask() & (1 << site)) != 0)
-                .boxed()
-                .min(Comparator.comparingInt(site -> Math.abs(site - context.getSite())))
-                .map(site -> context.getTopology().getNode(replica.getShard(), site))
-                .ifPresent(node -> requestRelay(context.getLinkToReplica(node, replica.getShard()), source));
-    }
-
-    public void onRelayRequest(int source, long receivedSequence) {
-        relay.onRelayRequest(source, receivedSequence);
-    }
-
-    private void requestRelay(PeerLink link, int source) {
-        inboxes[source].nextRelayRequestNanos = context.getNowNanos() + REQUEST_INTERVAL_NANOS;
-        ByteWriter message = link.beginMessage(MessageType.RELAY_REQUEST, replica.getShard());
-        message.writeVarLong(source);
-        message.writeVarLong(getReceivedSequence(source));
+        this.ports = ports;
+        this.links = links;
+        this.resendRequests = resendRequests;
+        this.nextSubscriptionNanos = nextSubscriptionNanos;
+        replica = ports.replica();
+        shard = replica.getShard();
     }
 
     /** Starts this replica's epoch: every earlier proposal is now either applied or discarded for ever. */
-    public void resetProposals() {
-        for (int source = 0; source < inboxes.length; source++) {
-            resetChannel(source);
+    public void onOwnershipStarted(ChannelProposer owner) {
+        inbox = new ChannelInbox(context, ports, owner, links, resendRequests, nextSubscriptionNanos);
+        inbox.resetChannels();
+    }
+
+    public void onChannelResumed(int source) {
+        ChannelInbox ownerInbox = findInbox();
+        if (ownerInbox != null) {
+            ownerInbox.resetChannel(source);
         }
     }
 
-    /** Asks the source in this site for the messages after the applied ones. */
-    public void resetChannel(int source) {
-        proposedSequences[source] = channels.get().getAppliedSequence(source);
-        inboxes[source] = new Inbox();
-        sendPosition(
-                context.getLinkToReplica(context.getTopology().getNode(source, context.getSite()), source), source);
+    /** Reports the positions that {@code entry} has changed. */
+    public void onEntryApplied(LogEntry entry) {
+        boolean hasNewOwner = entry.leaderSite() != ownerSite;
+        ownerSite = entry.leaderSite();
+        BitSet sources = ports.getChannels().getUnreportedSources();
+        if (replica.getGroupStatus().recovering() || (sources.isEmpty() && !hasNewOwner)) {
+            return;
+        }
+        PositionHeader header = createHeader();
+        if (hasNewOwner) {
+            links.listLocalLinks().forEach(link -> link.addPositionHeader(header));
+        }
+        subscribedSites.removeExpiredSites(context.getNowNanos());
+        for (int mask = subscribedSites.getSiteMask() | (1 << context.getSite()); mask != 0; mask &= mask - 1) {
+            int site = Integer.numberOfTrailingZeros(mask);
+            for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
+                links.getLinkToSite(site, source).addPosition(header, source, getAppliedSequence(source));
+            }
+        }
+        sources.clear();
     }
 
-    private boolean isSuspended(int source) {
-        return channels.get().getSuspensions().isSuspended(source);
+    void onMessage(ChannelLink link, RowType type, ChannelMessage message) {
+        ChannelInbox ownerInbox = findInbox();
+        if (ownerInbox != null) {
+            ownerInbox.onMessage(link, type == RowType.RELAYED_MESSAGE, message);
+        } else if (type == RowType.MESSAGE_TO_RELAY) {
+            ChannelLink leader = findLinkToLeader();
+            if (leader != null) {
+                ByteReader content = message.content();
+                leader.addMessage(
+                        RowType.RELAYED_MESSAGE,
+                        shard,
+                        message.source(),
+                        message.sequence(),
+                        content.getArray(),
+                        content.getPosition(),
+                        content.getRemaining());
+            }
+        }
     }
 
-    public boolean hasUnproposedMessages() {
-        return !unproposedSources.isEmpty();
-    }
-
-    /** Passes the unproposed messages to the owner until its next entry is full. */
-    public void proposeMessages() {
-        for (int source = unproposedSources.nextSetBit(0);
-                source >= 0;
-                source = unproposedSources.nextSetBit(source + 1)) {
-            MessageQueue messages = getUnproposedMessages(source);
-            for (long sequence = proposedSequences[source] + 1;
-                    sequence <= messages.getLastSequence() && !isSuspended(source);
-                    sequence++) {
-                if (!tryPropose(new ChannelMessage(source, sequence, messages.get(sequence)))) {
-                    return;
+    void onControl(ChannelLink link, RowType type, int source, long sequence, int argument) {
+        switch (type) {
+            case PROBE -> onProbe(link, source, sequence);
+            case RELAY_OFFER -> {
+                ChannelInbox ownerInbox = findInbox();
+                if (ownerInbox != null) {
+                    ownerInbox.onRelayOffer(link, source, sequence, argument);
                 }
             }
-            unproposedSources.clear(source);
+            case RELAY_REQUEST ->
+                links.getLinkToNode(argument, source)
+                        .addControl(RowType.RESEND_REQUEST, shard, source, sequence, link.getSite());
+            case SUBSCRIPTION_REQUEST ->
+                links.getLocalLink(source).addControl(RowType.RELAY_SUBSCRIPTION, shard, source, 0, link.getSite());
+            case POSITION_SUBSCRIPTION -> addSubscription(argument);
+            default -> throw new IllegalArgumentException("type=%s is no control row of a destination".formatted(type));
         }
     }
 
-    public void onTick() {
-        relay.onTick();
+    private void onProbe(ChannelLink link, int source, long sequence) {
+        if (replica.getGroupStatus().recovering()) {
+            return;
+        }
+        link.addPosition(createHeader(), source, getAppliedSequence(source));
+        ChannelInbox ownerInbox = findInbox();
+        if (ownerInbox != null) {
+            ownerInbox.onProbe(link, source, sequence);
+        } else if (sequence > getAppliedSequence(source) && replica.isServing()) {
+            // The source's replica in the owner's site may be down or behind.
+            ChannelLink leader = findLinkToLeader();
+            if (leader != null) {
+                leader.addControl(RowType.RELAY_OFFER, shard, source, sequence, link.getNode());
+            }
+        }
     }
 
-    private long getReceivedSequence(int source) {
-        return getUnproposedMessages(source).getLastSequence();
+    private void addSubscription(int site) {
+        if (!replica.isServing()) {
+            return;
+        }
+        subscribedSites.removeExpiredSites(context.getNowNanos());
+        if (!subscribedSites.containsSite(site)) {
+            PositionHeader header = createHeader();
+            for (int source = 0; source < context.getTopology().sharding().getGroupCount(); source++) {
+                if (getAppliedSequence(source) > 0) {
+                    links.getLinkToSite(site, source).addPosition(header, source, getAppliedSequence(source));
+                }
+            }
+        }
+        subscribedSites.addSite(site, context.getNowNanos());
     }
 
-    private MessageQueue getUnproposedMessages(int source) {
-        MessageQueue messages = inboxes[source].messages;
-        messages.trimThrough(proposedSequences[source]);
-        return messages;
+    private PositionHeader createHeader() {
+        return new PositionHeader(shard, ownerSite, ports.getChannels().getCutNumber(), replica.isServing());
+    }
+
+    private long getAppliedSequence(int source) {
+        return ports.getChannels().getAppliedSequence(source);
+    }
+
+    /** Returns null unless this replica is the owner. */
+    private @Nullable ChannelInbox findInbox() {
+        if (!replica.isOwner()) {
+            inbox = null;
+        }
+        return inbox;
+    }
+
+    private @Nullable ChannelLink findLinkToLeader() {
+        PeerLink leader = replica.findLinkToLeader();
+        return leader == null ? null : links.getLink(leader);
     }
 }

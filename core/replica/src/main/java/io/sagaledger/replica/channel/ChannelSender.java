@@ -1,185 +1,256 @@
 package io.sagaledger.replica.channel;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.Generations;
+import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.worker.MessageType;
-import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers a replica's committed outbox messages to the destination's replica in its own site, so the destination's owner has a message
- * without a WAN crossing. A replica that has not subscribed gets only an announcement of the last sequence now and then.
+ * A replica's end of the channels from its shard. It delivers a committed message to the destination's replica in its own site if that is
+ * the owner, which so has the message without a WAN crossing, or if that must relay it.
  */
 public final class ChannelSender {
-    private static final long PROBE_TIMEOUT_NANOS = 700_000_000;
-    /** So many probe timeouts exceed two takeovers in a row. */
-    private static final int BLOCKED_STALL_COUNT = 6;
-
     private static final int MAX_RESENT_MESSAGES = 16_384;
-    private static final long ANNOUNCEMENT_INTERVAL_NANOS = 80_000_000;
+    private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 500_000_000;
 
     private final HostContext context;
+    private final ChannelPorts ports;
     private final ReplicaView replica;
-    private final Supplier<ChannelState> channels;
-    private final LongSupplier appliedTerm;
-    /** By destination, the high-water mark that a probe reported. */
+    private final int shard;
+    private final int localSite;
+    private final ChannelLinks links;
+    private final DestinationTable destinations;
+    private final ResendGuard resends;
+    private final SiteSubscriptions relayedSites = new SiteSubscriptions();
+    private final StallDetector stalls;
+
+    /** By destination, the highest sequence that one of its replicas has reported as applied. */
     private final long[] reportedSequences;
 
-    private final StallTimer[] stallTimers;
-    private final ChannelWindow[] windows;
-    private final ResendGuard[] resendGuards;
-    private final BitSet unconfirmedDestinations = new BitSet();
-    private final BitSet unsubscribedDestinations = new BitSet();
-    private final BitSet unannouncedDestinations = new BitSet();
-    private long nextAnnouncementNanos = Long.MIN_VALUE;
+    /** The windows of the destinations that have a backlog. */
+    private final Map<Integer, ChannelWindow> windows = new TreeMap<>();
 
-    public ChannelSender(
-            HostContext context, ReplicaView replica, Supplier<ChannelState> channels, LongSupplier appliedTerm) {
+    private @Nullable ChannelProposer proposer;
+    private long reportedCutNumber;
+    private long nextAcknowledgementNanos = Long.MIN_VALUE;
+    private long nextDegradationNanos = Long.MIN_VALUE;
+
+    ChannelSender(
+            HostContext context,
+            ChannelPorts ports,
+            ChannelLinks links,
+            DestinationTable destinations,
+            ResendGuard resends) {
         this.context = context;
-        this.replica = replica;
-        this.channels = channels;
-        this.appliedTerm = appliedTerm;
-        int groupCount = context.getTopology().sharding().getGroupCount();
-        reportedSequences = new long[groupCount];
-        stallTimers = new StallTimer[groupCount];
-        Arrays.setAll(stallTimers, _ -> new StallTimer());
-        windows = new ChannelWindow[groupCount];
-        Arrays.setAll(windows, _ -> new ChannelWindow());
-        resendGuards = new ResendGuard[groupCount];
-        Arrays.setAll(resendGuards, _ -> new ResendGuard());
+        this.ports = ports;
+        this.links = links;
+        this.destinations = destinations;
+        this.resends = resends;
+        replica = ports.replica();
+        shard = replica.getShard();
+        localSite = context.getSite();
+        reportedSequences = new long[context.getTopology().sharding().getGroupCount()];
+        stalls = new StallDetector(reportedSequences.length, new Progress());
     }
 
-    /** Restarts the stall counts, because a follower probes only its own site, and learns nothing if the destination's replica there is down. */
-    public void onOwnershipStarted() {
-        Arrays.setAll(stallTimers, _ -> new StallTimer());
+    /** Restarts the stall counts, because a follower probes only its own site. */
+    public void onOwnershipStarted(ChannelProposer owner) {
+        proposer = owner;
+        stalls.resetStallCounts();
     }
 
     public void onStateReplaced() {
-        unconfirmedDestinations.set(0, stallTimers.length);
+        for (int destination = 0; destination < reportedSequences.length; destination++) {
+            stalls.watchChannel(destination);
+        }
     }
 
-    /** Sends the message that was just appended to the outbox of {@code destination}. */
-    public void sendMessage(int destination, ByteWriter message) {
-        unconfirmedDestinations.set(destination);
-        if (unsubscribedDestinations.get(destination)) {
-            unannouncedDestinations.set(destination);
-            return;
+    /** Appends {@code payload} to the outbox of {@code destination}, sends it, and returns its sequence. */
+    public long sendMessage(int destination, ByteWriter payload) {
+        ChannelState channels = ports.getChannels();
+        // A log of level 1 must produce the sequences that it did when it was written.
+        ByteWriter marker = ports.featureLevel().getAsInt() == FeatureLevel.LEVEL_1
+                ? null
+                : channels.appendEpochMarker(destination, ports.appliedTerm().getAsLong());
+        if (marker != null) {
+            sendLastMessage(destination, marker);
         }
-        sendToNode(
-                getLocalNode(destination),
-                destination,
-                getOutboxes().getLastSequence(destination),
-                new ByteReader(message.getArray(), 0, message.size()));
+        sendLastMessage(destination, channels.appendMessage(destination, payload));
+        stalls.watchChannel(destination);
+        return channels.getOutboxes().getLastSequence(destination);
+    }
+
+    private void sendLastMessage(int destination, ByteWriter message) {
+        int ownerSite = destinations.getOwnerSite(destination);
+        if ((ownerSite == localSite || relayedSites.containsSite(ownerSite)) && hasValidSequences(destination)) {
+            links.getLocalLink(destination)
+                    .addMessage(
+                            ownerSite == localSite ? RowType.MESSAGE : RowType.MESSAGE_TO_RELAY,
+                            destination,
+                            shard,
+                            getOutboxes().getLastSequence(destination),
+                            message.getArray(),
+                            0,
+                            message.size());
+        }
     }
 
     /** Forgets what was reported under the earlier sequences, and sends the first messages that the resumption kept. */
     public void onChannelResumed(int destination) {
         reportedSequences[destination] = 0;
-        unconfirmedDestinations.set(destination);
-        long resumeSequence = getOutboxes().getTrimmedSequence(destination);
-        onPosition(getLocalNode(destination), new ReceiverPosition(destination, resumeSequence, resumeSequence, true));
+        stalls.watchChannel(destination);
+        if (destinations.getOwnerSite(destination) == localSite) {
+            resendMessages(
+                    links.getLocalLink(destination),
+                    destination,
+                    getOutboxes().getTrimmedSequence(destination),
+                    localSite);
+        }
+    }
+
+    /**
+     * Returns the sequence up to which {@code destination} is known to have committed this shard's messages. A resumption gives the unapplied
+     * messages new sequences, so the result says nothing about a sequence from before the channel's last resumption.
+     */
+    public long getCommittedSequence(int destination) {
+        return hasValidSequences(destination)
+                ? Math.min(getConfirmedSequence(destination), getOutboxes().getLastSequence(destination))
+                : getOutboxes().getTrimmedSequence(destination);
     }
 
     /** Returns whether {@code destination} keeps up well enough for a new write of {@code participantId} that will send it a message. */
     public boolean admitMessage(int destination, int participantId) {
-        return windows[destination].admitMessage(
-                getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination), participantId);
+        long backlog = getBacklog(destination);
+        ChannelWindow window = backlog >= ChannelWindow.MIN_TRACKED_BACKLOG
+                ? windows.computeIfAbsent(destination, _ -> new ChannelWindow())
+                : null;
+        return window == null || window.admitMessage(backlog, participantId);
     }
 
     /** Returns whether {@code destination} has left a message unconfirmed for longer than a change of its owner explains. */
     public boolean isBlocked(int destination) {
-        StallTimer timer = stallTimers[destination];
-        return timer.getStallCount() >= BLOCKED_STALL_COUNT
-                && getConfirmedSequence(destination) < timer.getAwaitedSequence();
+        return stalls.isBlocked(destination);
     }
 
-    public void onPosition(int node, ReceiverPosition position) {
-        int destination = position.destination();
-        reportedSequences[destination] = Math.max(reportedSequences[destination], position.appliedSequence());
-        if (node == getLocalNode(destination)) {
-            unsubscribedDestinations.set(destination, !position.subscribes());
-            // A replica discards the messages that arrive before its cancellation takes effect.
-            unannouncedDestinations.set(destination, !position.subscribes());
-        }
-        if (position.subscribes()) {
-            resendMessages(node, destination, position.receivedSequence());
+    void onPosition(int destination, long appliedSequence, long cutNumber) {
+        // A destination that has resumed first reports a sequence that skips the messages which it has not applied.
+        if (appliedSequence > reportedSequences[destination]
+                && appliedSequence - getOutboxes().getLastSequence(destination) < ChannelPosition.SEQUENCE_JUMP) {
+            reportedSequences[destination] = appliedSequence;
+            reportedCutNumber = Math.max(reportedCutNumber, cutNumber);
         }
     }
 
-    private void resendMessages(int node, int destination, long receivedSequence) {
-        ResendGuard guard = resendGuards[destination];
-        PeerLink link = context.getLinkToReplica(node, destination);
+    void onOwnerChanged(int destination) {
+        if (replica.isServing()) {
+            stalls.repeatProbe(destination);
+        }
+    }
+
+    void addRelaySubscription(int ownerSite) {
+        relayedSites.addSite(ownerSite, context.getNowNanos());
+    }
+
+    /** Sends the messages after {@code receivedSequence} to the owner in {@code ownerSite}, through the destination replica on {@code link}. */
+    void resendMessages(ChannelLink link, int destination, long receivedSequence, int ownerSite) {
         // A replica that is behind the trimmed sequence gets those messages from its own log.
-        if (receivedSequence >= getOutboxes().getTrimmedSequence(destination)
-                && receivedSequence < getOutboxes().getLastSequence(destination)
-                && !guard.isResendInFlight(link)) {
-            MessageQueue outbox = getOutboxes().loadQueue(destination);
-            long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
-            for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
-                sendToNode(node, destination, sequence, outbox.get(sequence));
-            }
-            guard.recordResend(link);
+        if (receivedSequence >= getOutboxes().getLastSequence(destination)
+                || receivedSequence < getOutboxes().getTrimmedSequence(destination)
+                || !hasValidSequences(destination)
+                || resends.isResendInFlight(link, destination, shard)) {
+            return;
         }
-    }
-
-    private void sendAnnouncements() {
-        for (int destination = unannouncedDestinations.nextSetBit(0);
-                destination >= 0;
-                destination = unannouncedDestinations.nextSetBit(destination + 1)) {
-            announceSequence(getLocalNode(destination), MessageType.CHANNEL_ANNOUNCEMENT, destination);
+        RowType type = link.getSite() == ownerSite ? RowType.MESSAGE : RowType.MESSAGE_TO_RELAY;
+        MessageQueue outbox = getOutboxes().loadQueue(destination);
+        long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
+        for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
+            ByteReader content = outbox.get(sequence);
+            link.addMessage(
+                    type,
+                    destination,
+                    shard,
+                    sequence,
+                    content.getArray(),
+                    content.getPosition(),
+                    content.getRemaining());
         }
-        unannouncedDestinations.clear();
-        if (replica.getGroupStatus().health() == Health.DEGRADED) {
-            unconfirmedDestinations.stream()
-                    .filter(destination -> !unsubscribedDestinations.get(destination))
-                    .forEach(destination -> context.beginMessage(
-                                    getLocalNode(destination), MessageType.CHANNEL_DEGRADATION, destination)
-                            .writeVarLong(replica.getShard()));
-        }
-    }
-
-    private void announceSequence(int node, MessageType type, int destination) {
-        ByteWriter message = context.beginMessage(node, type, destination);
-        message.writeVarLong(replica.getShard());
-        message.writeVarLong(canSend(destination) ? getOutboxes().getLastSequence(destination) : 0);
-    }
-
-    private int getLocalNode(int destination) {
-        return context.getTopology().getNode(destination, context.getSite());
+        resends.recordResend(link, destination, shard);
     }
 
     public void onTick() {
-        if (context.getNowNanos() >= nextAnnouncementNanos) {
-            nextAnnouncementNanos = context.getNowNanos() + ANNOUNCEMENT_INTERVAL_NANOS;
-            sendAnnouncements();
-        }
-        for (int destination = unconfirmedDestinations.nextSetBit(0);
-                destination >= 0;
-                destination = unconfirmedDestinations.nextSetBit(destination + 1)) {
-            StallTimer timer = stallTimers[destination];
-            long confirmedSequence = getConfirmedSequence(destination);
-            long lastSequence = getOutboxes().getLastSequence(destination);
-            windows[destination].recordProgress(
-                    confirmedSequence, Math.max(0, lastSequence - confirmedSequence), context.getNowNanos());
-            if (confirmedSequence >= lastSequence) {
-                unconfirmedDestinations.clear(destination);
-            } else if (timer.checkStalled(
-                    confirmedSequence, lastSequence, context.getNowNanos(), PROBE_TIMEOUT_NANOS)) {
-                // The owner also tries the other sites, in case no site has connected replicas of both shards.
-                int siteOffset = replica.isOwner() ? timer.getStallCount() - 1 : 0;
-                int node = context.getTopology()
-                        .getNode(destination, (context.getSite() + siteOffset) % NodeIds.SITE_COUNT);
-                announceSequence(node, MessageType.CHANNEL_PROBE, destination);
+        long nowNanos = context.getNowNanos();
+        relayedSites.removeExpiredSites(nowNanos);
+        if (replica.isServing()) {
+            stalls.onTick(nowNanos);
+            if (!windows.isEmpty()) {
+                windows.entrySet().removeIf(entry -> updateWindow(entry.getKey(), entry.getValue()) == 0);
+            }
+            if (replica.getGroupStatus().health() == Health.DEGRADED && nowNanos >= nextDegradationNanos) {
+                nextDegradationNanos = nowNanos + SiteSubscriptions.RENEWAL_INTERVAL_NANOS;
+                delegateChannels();
             }
         }
+        if (nowNanos >= nextAcknowledgementNanos) {
+            nextAcknowledgementNanos = nowNanos + ACKNOWLEDGEMENT_INTERVAL_NANOS;
+            if (!replica.isOwner()) {
+                proposer = null;
+            } else if (proposer != null && proposer.canAddMessage()) {
+                logAcknowledgements(proposer);
+            }
+        }
+    }
+
+    /** Returns the backlog. */
+    private long updateWindow(int destination, ChannelWindow window) {
+        long backlog = getBacklog(destination);
+        window.recordProgress(getConfirmedSequence(destination), backlog, context.getNowNanos());
+        return backlog;
+    }
+
+    /** A replica that is slow or stalls in cycles can delay every message and position, by less than it takes to become overdue. */
+    private void delegateChannels() {
+        int site = SiteSubscriptions.findNearestSite(
+                localSite, replica.getGroupStatus().servingSiteMask());
+        if (site != NodeIds.NONE) {
+            ChannelLink link = links.getLinkToSite(site, shard);
+            link.addControl(RowType.RELAY_SUBSCRIPTION, shard, shard, 0, localSite);
+            link.addControl(RowType.POSITION_SUBSCRIPTION, shard, shard, 0, localSite);
+        }
+    }
+
+    private void logAcknowledgements(ChannelProposer owner) {
+        var peers = new IntArrayList();
+        var sequences = new LongArrayList();
+        for (int destination = 0; destination < reportedSequences.length; destination++) {
+            long trimmedSequence = getOutboxes().getTrimmedSequence(destination);
+            if (reportedSequences[destination] > trimmedSequence
+                    && getCommittedSequence(destination) > trimmedSequence) {
+                peers.add(destination);
+                sequences.add(getCommittedSequence(destination));
+            }
+        }
+        if (!peers.isEmpty()) {
+            // A cut finds the messages in transit in the outbox, so it must precede the removal of one that was applied
+            // after it.
+            if (reportedCutNumber > ports.getChannels().getCutNumber()) {
+                owner.addCut(reportedCutNumber);
+            }
+            owner.addChannelControl(new ChannelControl.Acknowledge(peers.toArray(), sequences.toArray()));
+        }
+    }
+
+    private long getBacklog(int destination) {
+        return Math.max(0, getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination));
     }
 
     private long getConfirmedSequence(int destination) {
@@ -187,24 +258,42 @@ public final class ChannelSender {
     }
 
     private Outboxes getOutboxes() {
-        return channels.get().getOutboxes();
-    }
-
-    private void sendToNode(int node, int destination, long sequence, ByteReader content) {
-        if (canSend(destination)) {
-            new ChannelMessage(replica.getShard(), sequence, content)
-                    .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
-        }
+        return ports.getChannels().getOutboxes();
     }
 
     /**
      * Entries that only a new generation has committed may reuse the sequences of lost messages. A recovering replica replays entries whose
      * messages were sent long ago.
      */
-    private boolean canSend(int destination) {
-        return !replica.getGroupStatus().recovering()
-                && !channels.get().getSuspensions().isSuspended(destination)
-                && !Generations.startsGeneration(
-                        appliedTerm.getAsLong(), replica.getGroupStatus().term());
+    private boolean hasValidSequences(int destination) {
+        GroupStatus status = replica.getGroupStatus();
+        return !status.recovering()
+                && !ports.getChannels().getSuspensions().isSuspended(destination)
+                && !Generations.startsGeneration(ports.appliedTerm().getAsLong(), status.term());
+    }
+
+    private final class Progress implements StallDetector.Channels {
+        @Override
+        public long getLastSequence(int destination) {
+            return getOutboxes().getLastSequence(destination);
+        }
+
+        @Override
+        public boolean isConfirmed(int destination, long sequence) {
+            return sequence <= reportedSequences[destination]
+                    || sequence <= getOutboxes().getTrimmedSequence(destination);
+        }
+
+        @Override
+        public void sendProbe(int destination, long sequence, int stallCount) {
+            long validSequence = hasValidSequences(destination) ? sequence : 0;
+            links.getLocalLink(destination).addControl(RowType.PROBE, destination, shard, validSequence, 0);
+            // The owner also tries the other sites, in case no site has connected replicas of both shards.
+            int site = (localSite + stallCount) % NodeIds.SITE_COUNT;
+            if (site != localSite && replica.isOwner()) {
+                links.getLinkToSite(site, destination).addControl(RowType.PROBE, destination, shard, validSequence, 0);
+            }
+            destinations.onMessageOverdue(destination, context.getNowNanos());
+        }
     }
 }

@@ -12,6 +12,10 @@ import java.util.Map;
 final class ChannelWindow {
     private static final long MAX_SIZE = 1 << 16;
     private static final long MIN_SIZE = 1_024;
+
+    /** A channel with a smaller backlog needs no window. */
+    static final long MIN_TRACKED_BACKLOG = MIN_SIZE / 4;
+
     private static final long SAMPLE_NANOS = 250_000_000;
 
     /** A destination is hot after so many samples in a row, each with a backlog that takes as many to confirm. */
@@ -50,12 +54,8 @@ final class ChannelWindow {
         return true;
     }
 
-    /** Called at each tick while the channel has unconfirmed messages, and at the first one without. */
+    /** Called at each tick. The window is discarded once {@code backlog} is 0. */
     void recordProgress(long confirmedSequence, long backlog, long nowNanos) {
-        if (backlog == 0) {
-            remainingHotSampleCount = 0;
-            size = MAX_SIZE;
-        }
         if (nowNanos < nextSampleNanos) {
             return;
         }

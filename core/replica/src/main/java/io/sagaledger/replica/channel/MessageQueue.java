@@ -5,9 +5,9 @@ import io.sagaledger.codec.ByteWriter;
 
 /** Channel messages with consecutive sequence numbers, starting at 1. They share one array, so a trim touches none of them. */
 public final class MessageQueue {
-    private byte[] bytes = new byte[256];
+    private byte[] bytes = new byte[0];
     /** A ring, by sequence, of the messages' offsets in {@code bytes}. */
-    private int[] offsets = new int[8];
+    private int[] offsets = new int[2];
 
     private int endOffset;
     private long trimmedSequence;

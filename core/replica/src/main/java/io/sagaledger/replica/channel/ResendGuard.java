@@ -1,6 +1,5 @@
 package io.sagaledger.replica.channel;
 
-import io.sagaledger.replica.worker.PeerLink;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,15 +8,25 @@ import java.util.Map;
  * their copies still wait, and answering each of them would keep the link full for ever.
  */
 final class ResendGuard {
-    private final Map<Integer, Long> frameNumbersByNode = new HashMap<>();
+    private record Key(ChannelLink link, int destination, int source) {}
 
-    /** Returns whether the previous resend on {@code link} is still on its way to a peer that responds. */
-    boolean isResendInFlight(PeerLink link) {
-        return link.isResponsive() && !link.isFrameConfirmed(frameNumbersByNode.getOrDefault(link.getNode(), 0L));
+    private final Map<Key, Long> frameNumbers = new HashMap<>();
+
+    /** Returns whether the channel's previous resend on {@code link}, or the request for it, is still on its way to a peer that responds. */
+    boolean isResendInFlight(ChannelLink link, int destination, int source) {
+        return isInFlight(link, frameNumbers.getOrDefault(new Key(link, destination, source), 0L));
     }
 
-    /** Records that a resend was just written to {@code link}. */
-    void recordResend(PeerLink link) {
-        frameNumbersByNode.put(link.getNode(), link.requestConfirmation());
+    /** Records that a resend, or a request for one, was just added to {@code link}. */
+    void recordResend(ChannelLink link, int destination, int source) {
+        frameNumbers.put(new Key(link, destination, source), link.requestConfirmation());
+    }
+
+    void removeFinishedResends() {
+        frameNumbers.entrySet().removeIf(entry -> !isInFlight(entry.getKey().link(), entry.getValue()));
+    }
+
+    private static boolean isInFlight(ChannelLink link, long frameNumber) {
+        return link.getPeer().isResponsive() && !link.getPeer().isFrameConfirmed(frameNumber);
     }
 }

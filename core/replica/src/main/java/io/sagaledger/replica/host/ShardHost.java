@@ -11,6 +11,7 @@ import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.WriteLoad;
+import io.sagaledger.replica.channel.ChannelExchange;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
@@ -58,6 +59,7 @@ public final class ShardHost implements ConsensusListener {
     private final ReplicaTable replicas;
     private final Router router;
     private final EntryDecoder decoder;
+    private final ChannelExchange channels;
     private final EndpointScheduler endpoints;
     private final InstallationPacer installations = new InstallationPacer();
     private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
@@ -70,18 +72,20 @@ public final class ShardHost implements ConsensusListener {
         context = new HostContext(config, topology, protocol, environment);
         replicas = new ReplicaTable(topology.sharding().getGroupCount());
         decoder = new EntryDecoder(protocol);
+        channels = new ChannelExchange(context);
         router = new Router(context, replicas);
         endpoints = new EndpointScheduler(context);
     }
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations, decoder));
+        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations, decoder, channels));
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */
     public void removeReplica(int shard) {
         replicas.remove(shard);
+        channels.removeReplica(shard);
     }
 
     public void setTopology(Topology topology) {
@@ -182,6 +186,7 @@ public final class ShardHost implements ConsensusListener {
                         message.readVarLong(), message.readVarLong(), message.hasRemaining() && message.readBoolean());
             case CALL -> router.onCall(link, shard, message);
             case REPLY -> router.onReply(link, message);
+            case CHANNEL_ROWS -> channels.onRows(link, message);
             default -> {
                 ShardReplica replica = replicas.findReplica(shard);
                 if (replica != null) {
@@ -201,6 +206,7 @@ public final class ShardHost implements ConsensusListener {
         for (ShardReplica replica : replicas.getAll()) {
             deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
         }
+        channels.flushRows();
         context.sendFrames();
         return deadlineNanos;
     }

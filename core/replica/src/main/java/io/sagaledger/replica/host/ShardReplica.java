@@ -13,11 +13,11 @@ import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.channel.ChannelControl;
-import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.channel.ChannelExchange;
+import io.sagaledger.replica.channel.ChannelPorts;
 import io.sagaledger.replica.channel.ChannelReceiver;
 import io.sagaledger.replica.channel.ChannelSender;
 import io.sagaledger.replica.channel.ChannelState;
-import io.sagaledger.replica.channel.ReceiverPosition;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
@@ -31,7 +31,6 @@ import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.log.StateHashComparator;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
@@ -108,7 +107,8 @@ final class ShardReplica implements ReplicaView {
             Router router,
             EndpointScheduler endpoints,
             InstallationPacer installations,
-            EntryDecoder decoder) {
+            EntryDecoder decoder,
+            ChannelExchange channels) {
         this.decoder = decoder;
         this.context = context;
         this.shard = shard;
@@ -136,9 +136,13 @@ final class ShardReplica implements ReplicaView {
                 new ChannelInspector(this, this::getState, router, results, this::addChannelControl));
         reconciliation =
                 new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
-        sender = new ChannelSender(
-                context, this, this::getChannels, () -> state.getPosition().term());
-        receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
+        var channelPorts = new ChannelPorts(
+                this,
+                this::getChannels,
+                () -> state.getPosition().term(),
+                () -> getMachine().getFeatureLevel());
+        sender = channels.addSender(channelPorts);
+        receiver = channels.addReceiver(channelPorts);
         ownership = new Ownership(
                 context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
         capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
@@ -258,10 +262,6 @@ final class ShardReplica implements ReplicaView {
         ownership.addChannelControl(control);
     }
 
-    private boolean tryAddMessage(ChannelMessage message) {
-        return ownership.tryAddMessage(message);
-    }
-
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
             case FORWARD_FENCE -> ownership.addFence(link.getNode(), ForwardFence.readFrom(message));
@@ -279,15 +279,7 @@ final class ShardReplica implements ReplicaView {
             case UPLOAD_OFFER -> uploads.onOffer(link, message);
             case UPLOAD_GRANT -> uploads.onGrant(message.readVarLong());
             case PROPOSE_ARCHIVE_UPDATE -> uploads.onProposal(message);
-            case CHANNEL_MESSAGE -> receiver.onMessage(link, ChannelMessage.readFrom(message));
-            case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
-            case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt(), message.readVarLong());
-            case CHANNEL_ANNOUNCEMENT -> receiver.onAnnouncement(link, message.readVarInt(), message.readVarLong());
-            case CHANNEL_DEGRADATION -> receiver.onSourceDegraded(message.readVarInt());
-            case CHANNEL_POSITION -> sender.onPosition(link.getNode(), ReceiverPosition.readFrom(message));
-            case RELAY_OFFER -> receiver.onRelayOffer(link, message.readVarInt(), message.readVarLong());
-            case RELAY_REQUEST -> receiver.onRelayRequest(message.readVarInt(), message.readVarLong());
-            case PING, PONG, CALL, REPLY ->
+            case PING, PONG, CALL, REPLY, CHANNEL_ROWS ->
                 throw new IllegalArgumentException("type=%s is not addressed to a replica".formatted(type));
         }
     }
@@ -301,6 +293,7 @@ final class ShardReplica implements ReplicaView {
         }
         advanceStoreTime(entry.timeMillis());
         Objects.requireNonNull(applier).applyEntry(entry);
+        receiver.onEntryApplied(entry);
         waiters.deliverNotifications();
         ownership.onEntryApplied(entry);
         if (newEpoch) {
@@ -441,10 +434,7 @@ final class ShardReplica implements ReplicaView {
         writes.onTick();
         timedReads.onTick();
         cuts.onTick();
-        if (serving) {
-            sender.onTick();
-        }
-        receiver.onTick();
+        sender.onTick();
         if (releasedStatus == null) {
             capacity.onTick();
         }
@@ -475,22 +465,10 @@ final class ShardReplica implements ReplicaView {
 
     private void handleEffect(Effect effect) {
         switch (effect) {
-            case Effect.SendMessage(int destination, ByteWriter message) -> sendMessage(destination, message);
+            case Effect.SendMessage(int destination, ByteWriter message) -> sender.sendMessage(destination, message);
             case Effect.CallEndpoint(var call) -> ownership.addEndpointCall(call);
             case Effect.NotifyWaiter notification -> waiters.addNotification(notification);
         }
-    }
-
-    private void sendMessage(int destination, ByteWriter message) {
-        // A log of level 1 must produce the sequences that it did when it was written.
-        ByteWriter marker = getMachine().getFeatureLevel() == FeatureLevel.LEVEL_1
-                ? null
-                : getChannels()
-                        .appendEpochMarker(destination, state.getPosition().term());
-        if (marker != null) {
-            sender.sendMessage(destination, marker);
-        }
-        sender.sendMessage(destination, getChannels().appendMessage(destination, message));
     }
 
     private final class SnapshotRestorer implements ShardStore.Restorer<ShardState> {
@@ -535,7 +513,7 @@ final class ShardReplica implements ReplicaView {
         @Override
         public void onChannelsResumed(int peerShard) {
             sender.onChannelResumed(peerShard);
-            receiver.resetChannel(peerShard);
+            receiver.onChannelResumed(peerShard);
         }
 
         @Override

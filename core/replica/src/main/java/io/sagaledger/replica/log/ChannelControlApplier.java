@@ -6,13 +6,14 @@ import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.function.LongConsumer;
 
-/** Applies the logged steps of a reconciliation to the channels and the state machine. */
+/** Applies logged acknowledgements and the steps of a reconciliation to the channels and the state machine. */
 record ChannelControlApplier(
         ChannelState channels, ReplicatedStateMachine machine, ApplyObserver observer, LongConsumer cutAdvancer) {
     void applyControl(ChannelControl control) {
         int peer = control.peerShard();
         switch (control) {
-            case ChannelControl.Suspend suspension -> channels.applySuspension(suspension);
+            case ChannelControl.Acknowledge acknowledgement -> channels.applyAcknowledgement(acknowledgement);
+            case ChannelControl.Suspend suspension -> channels.applySuspension(suspension, machine.getFeatureLevel());
             case ChannelControl.Findings findings -> {
                 if (channels.getSuspensions().isSuspendedAt(peer, findings.local())) {
                     machine.getChannelReconciler().applyFindings(peer, new ByteReader(findings.content()));

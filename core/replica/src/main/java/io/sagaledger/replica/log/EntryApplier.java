@@ -90,7 +90,7 @@ public final class EntryApplier implements EntrySink {
         LogPosition previous = state.getPosition();
         state.beginEntry(entry);
         if (Generations.startsGeneration(previous.term(), entry.term())) {
-            channels.startGeneration(shard, entry.term(), previous.timeMillis());
+            channels.startGeneration(shard, entry.term(), previous.timeMillis(), machine.getFeatureLevel());
             awaitPeers(position -> Generations.isForced(position.generation()));
         }
         try {

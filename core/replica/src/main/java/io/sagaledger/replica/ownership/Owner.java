@@ -9,6 +9,7 @@ import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.channel.ChannelProposer;
 import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.CommandSink;
@@ -21,7 +22,6 @@ import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,13 +31,10 @@ import org.jspecify.annotations.Nullable;
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
  * entry. Without the lease it proposes nothing.
  */
-final class Owner implements CallOwner {
+final class Owner implements CallOwner, ChannelProposer {
     private static final int MAX_ENTRY_BYTES = 256 << 10;
     /** Above this volume of proposed and unapplied entries, new work needs the {@link WriteReserve}. Decisions are refused at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
-
-    /** Every message acknowledges the reverse channel. The log keeps one of those per channel in this time, which saves 3 B per message. */
-    private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 50_000_000;
 
     private static final int MAX_RECEIVED_COUNT = 64;
     private static final int MAX_TIMERS_PER_TICK = 1024;
@@ -51,7 +48,6 @@ final class Owner implements CallOwner {
     private final long epoch;
     private final long startNanos;
     private final EntryBuilder entry;
-    private final long[] nextAcknowledgementNanosBySource;
     private final KeyDeduplicator keys;
     private final ReconciliationGuard reconciliation;
     private final WriteReserve reserve = new WriteReserve();
@@ -76,9 +72,6 @@ final class Owner implements CallOwner {
         this.epoch = epoch;
         startNanos = context.getNowNanos();
         entry = new EntryBuilder(context.getProtocol());
-        nextAcknowledgementNanosBySource =
-                new long[context.getTopology().sharding().getGroupCount()];
-        Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
         this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults);
         reconciliation = new ReconciliationGuard(ports, epoch);
         activateRequiredFeatureLevel();
@@ -206,17 +199,15 @@ final class Owner implements CallOwner {
                 || (write.getWorkClass() != WorkClass.DECISION && ports.store().isBacklogged());
     }
 
-    /** Returns false if the next entry is full. */
-    boolean tryAddMessage(ChannelMessage message) {
-        if (entry.size() >= MAX_ENTRY_BYTES) {
-            return false;
-        }
-        boolean acknowledges = context.getNowNanos() >= nextAcknowledgementNanosBySource[message.source()];
-        if (acknowledges) {
-            nextAcknowledgementNanosBySource[message.source()] = context.getNowNanos() + ACKNOWLEDGEMENT_INTERVAL_NANOS;
-        }
-        entry.addMessage(message, acknowledges);
-        return true;
+    @Override
+    public boolean canAddMessage() {
+        return unappliedBytes < 3 * MAX_UNAPPLIED_BYTES && (entry.size() < MAX_ENTRY_BYTES || hasLease());
+    }
+
+    @Override
+    public void addMessage(ChannelMessage message) {
+        entry.addMessage(message, false);
+        proposeIfFull();
     }
 
     @Override
@@ -239,14 +230,16 @@ final class Owner implements CallOwner {
         }
     }
 
-    void addCut(long cutNumber) {
+    @Override
+    public void addCut(long cutNumber) {
         if (cutNumber > proposedCutNumber) {
             proposedCutNumber = cutNumber;
             entry.addCut(cutNumber);
         }
     }
 
-    void addChannelControl(ChannelControl control) {
+    @Override
+    public void addChannelControl(ChannelControl control) {
         entry.addChannelControl(control);
         proposeIfFull();
     }
@@ -290,7 +283,6 @@ final class Owner implements CallOwner {
     long flushDecisions() {
         admitReceivedWrites();
         if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
-            ports.receiver().proposeMessages();
             proposeEntry();
             // All shards of a worker propose at the same instants, so that they share frames and fsyncs.
             long intervalNanos = Math.max(1, context.getConfig().entryIntervalNanos());
@@ -304,7 +296,7 @@ final class Owner implements CallOwner {
     }
 
     private boolean hasWork() {
-        return (!entry.isEmpty() || ports.receiver().hasUnproposedMessages()) && hasLease();
+        return !entry.isEmpty() && hasLease();
     }
 
     private void proposeIfFull() {

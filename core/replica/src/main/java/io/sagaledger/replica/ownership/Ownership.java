@@ -7,7 +7,6 @@ import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
-import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.Idempotency;
@@ -41,10 +40,6 @@ public final class Ownership {
 
     public boolean hasLease() {
         return owner != null && owner.hasLease();
-    }
-
-    public boolean tryAddMessage(ChannelMessage message) {
-        return owner != null && owner.tryAddMessage(message);
     }
 
     /** Returns false if this replica does not own its shard. */
@@ -125,8 +120,8 @@ public final class Ownership {
             removeOwner();
         } else if (owner == null) {
             owner = new Owner(context, ports, storageFaults, epoch);
-            ports.sender().onOwnershipStarted();
-            ports.receiver().resetProposals();
+            ports.sender().onOwnershipStarted(owner);
+            ports.receiver().onOwnershipStarted(owner);
             endpoints.resumeCalls(owner, ports.getMachine().listEndpointCalls());
             LOGGER.info(
                     "Took ownership of shard={} in epoch={}: {}",

@@ -18,15 +18,8 @@ public enum MessageType implements Coded {
     /** Asks the owner to log a cut number. */
     PROPOSE_CUT(7),
     STATE_HASH(8),
-    /** From a source replica to a destination replica. */
-    CHANNEL_MESSAGE(9),
-    /** Asks a destination replica for {@link #CHANNEL_POSITION}. */
-    CHANNEL_PROBE(10),
-    CHANNEL_POSITION(11),
-    /** From a destination follower to its leader: an announced message is still not in the log. */
-    RELAY_OFFER(12),
-    RELAY_REQUEST(13),
-    RELAYED_MESSAGE(14),
+    /** A block of rows about the channels of two workers, which names its shards itself. */
+    CHANNEL_ROWS(9),
     /** Asks the owner to log that a peer shard has started a generation. */
     PROPOSE_SUSPENSION(20),
     /** From a follower to its leader: how far the follower's state may grow. */
@@ -38,11 +31,7 @@ public enum MessageType implements Coded {
     /** Asks the owner to log what a follower has uploaded. */
     PROPOSE_ARCHIVE_UPDATE(26),
     /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
-    FORWARD_FENCE(15),
-    /** From a source replica to a destination replica that has not subscribed: its last sequence. */
-    CHANNEL_ANNOUNCEMENT(16),
-    /** From a degraded source replica to a destination replica that has subscribed: its messages may be late. */
-    CHANNEL_DEGRADATION(17);
+    FORWARD_FENCE(15);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 

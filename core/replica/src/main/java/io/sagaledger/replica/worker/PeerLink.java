@@ -51,6 +51,7 @@ public final class PeerLink {
     private int timedPingCount;
     private boolean delayed;
     private boolean peerDegraded;
+    private boolean reportedDegraded;
 
     PeerLink(HostContext context, int node, int worker) {
         this.context = context;
@@ -168,6 +169,7 @@ public final class PeerLink {
     }
 
     public void onPing(boolean degraded) {
+        reportedDegraded = degraded;
         ByteWriter pong = beginMessage(MessageType.PONG, 0);
         pong.writeVarLong(lastLostFrameNumber);
         pong.writeVarLong(highestFrameNumber);
@@ -227,6 +229,9 @@ public final class PeerLink {
             settledFrameNumber = highestFrameNumber;
             lastLostFrameNumber = lastMissingFrameNumber;
             interruptionCount++;
+            // The peer pings only while it awaits something, so it would learn of the loss with its next call, and
+            // interrupt that.
+            onPing(reportedDegraded);
         }
         if (!isTimely() || peerDegraded || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();

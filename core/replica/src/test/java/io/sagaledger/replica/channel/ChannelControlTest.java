@@ -95,6 +95,31 @@ class ChannelControlTest {
     }
 
     @Test
+    void detectsLossWhenTheReceiverForgetsMessagesThatAnAcknowledgementTrimmed() {
+        sendMessages(sender, 1, 10, 11, 12);
+        applyMessages(sender, 2);
+        sender.applyAcknowledgement(new ChannelControl.Acknowledge(new int[] {1}, new long[] {3}));
+
+        ChannelControl.Resume resumption = suspendBoth();
+
+        assertThat(resumption.local().showsLoss(resumption.peer())).isTrue();
+        assertThat(resumption.peer().showsLoss(resumption.local())).isTrue();
+    }
+
+    @Test
+    void ignoresAnAcknowledgementThatFollowsTheSuspension() {
+        sendMessages(sender, 1, 10, 11, 12);
+        applyMessages(sender, 2);
+        sender.applyAcknowledgement(new ChannelControl.Acknowledge(new int[] {1}, new long[] {2}));
+        assertThat(sender.getOutboxes().loadQueue(1).size()).isEqualTo(2);
+
+        ChannelControl.Resume resumption = suspendBoth();
+        sender.applyAcknowledgement(new ChannelControl.Acknowledge(new int[] {1}, new long[] {4}));
+
+        assertResumesWith(resumption, 11, 12);
+    }
+
+    @Test
     void detectsLossAgainWhenOnlyOneEndHasReconciled() {
         var lostSender = new ChannelState(2);
         sendMessages(lostSender, 1, 10);
@@ -112,12 +137,13 @@ class ChannelControlTest {
         var position = new ChannelPosition(
                 1, 2, new ChannelPosition.Mark(3, 4), new ChannelPosition.Mark(5, 6), 7, new ChannelOrigin(10, 11, 12));
         String golden = "09010203" + "0904" + "010203040506070a0b0c" + "01aa" + "0905" + "010203040506070a0b0c"
-                + "00000000000000000000" + "08";
+                + "00000000000000000000" + "08" + "0206" + "0207ac02" + "03";
         var writer = new ByteWriter();
         List.of(
                         new ChannelControl.Suspend(9, 2, 3),
                         new ChannelControl.Findings(9, position, new byte[] {(byte) 0xAA}),
-                        new ChannelControl.Resume(9, position, ChannelPosition.INITIAL, 8))
+                        new ChannelControl.Resume(9, position, ChannelPosition.INITIAL, 8),
+                        new ChannelControl.Acknowledge(new int[] {2, 5}, new long[] {7, 300}))
                 .forEach(control -> control.writeTo(writer));
         assertThat(HexFormat.of().formatHex(writer.toByteArray())).isEqualTo(golden);
 
@@ -142,8 +168,8 @@ class ChannelControlTest {
         sender = restoreFromSnapshot(sender);
         receiver = restoreFromSnapshot(receiver);
         generation += 50_000;
-        sender.startGeneration(0, generation, 0);
-        receiver.applySuspension(new ChannelControl.Suspend(0, generation, 0));
+        sender.startGeneration(0, generation, 0, FeatureLevel.LATEST);
+        receiver.applySuspension(new ChannelControl.Suspend(0, generation, 0), FeatureLevel.LATEST);
         return new ChannelControl.Resume(
                 1,
                 sender.getSuspensions().getPosition(1),

@@ -11,7 +11,7 @@ class ChannelWindowTest {
     private static final int ROUND_TRIP_TICKS = 15;
     private static final int CAPACITY_PER_SECOND = 5_000;
 
-    private final ChannelWindow window = new ChannelWindow();
+    private ChannelWindow window = new ChannelWindow();
     private final long[] recentSequences = new long[ROUND_TRIP_TICKS];
     private long lastSequence;
     private long confirmedSequence;
@@ -90,6 +90,9 @@ class ChannelWindowTest {
             confirmedSequence = Math.min(
                     recentSequences[tick % ROUND_TRIP_TICKS], confirmedSequence + servedPerSecond / TICKS_PER_SECOND);
             recentSequences[tick % ROUND_TRIP_TICKS] = lastSequence;
+            if (confirmedSequence == lastSequence) {
+                window = new ChannelWindow();
+            }
             window.recordProgress(
                     confirmedSequence, lastSequence - confirmedSequence, tick * (1_000_000_000L / TICKS_PER_SECOND));
         }

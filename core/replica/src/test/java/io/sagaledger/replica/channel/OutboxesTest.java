@@ -12,12 +12,12 @@ class OutboxesTest {
     @Property(tries = 20)
     void matchesOneQueuePerDestination(@ForAll long seed) {
         Random random = new Random(seed);
-        var actual = new Outboxes(3, _ -> new MessageQueue());
+        var actual = new Outboxes(new ChannelCounters(3));
         var expected = new MessageQueue[] {new MessageQueue(), new MessageQueue(), new MessageQueue()};
         for (int step = 1; step <= 30_000; step++) {
             int destination = random.nextInt(expected.length);
             var message = new ByteWriter();
-            random.longs(random.nextInt(20)).forEach(message::writeLong);
+            random.longs(random.nextInt(100)).forEach(message::writeLong);
             actual.appendMessage(destination, message);
             long sequence = expected[destination].add(new ByteReader(message.toByteArray()));
             // Destination 0 never acknowledges, so its messages outlast the sequential buffer.

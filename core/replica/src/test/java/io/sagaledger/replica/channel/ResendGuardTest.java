@@ -22,23 +22,25 @@ class ResendGuardTest {
             Stubs.PROTOCOL,
             Stubs.createEnvironment(() -> nowNanos, _ -> {}, sentFrames::add));
     private final PeerLink link = context.getLinkToReplica(1, 0);
+    private final ChannelLinks links = new ChannelLinks(context);
+    private final ChannelLink channelLink = links.getLink(link);
     private final ResendGuard guard = new ResendGuard();
 
     @Test
     void blocksNextResendUntilPeerConfirmsTheFrameOfTheFirst() {
         sendMessage();
-        assertThat(guard.isResendInFlight(link)).isFalse();
+        assertThat(guard.isResendInFlight(channelLink, 0, 1)).isFalse();
         sendMessage();
-        guard.recordResend(link);
+        guard.recordResend(channelLink, 0, 1);
 
         for (int tick = 0; tick < 30; tick++) {
             runTick();
             link.onPong(0, 1, false);
-            assertThat(guard.isResendInFlight(link)).isTrue();
+            assertThat(guard.isResendInFlight(channelLink, 0, 1)).isTrue();
         }
         link.onPong(0, 2, false);
 
-        assertThat(guard.isResendInFlight(link)).isFalse();
+        assertThat(guard.isResendInFlight(channelLink, 0, 1)).isFalse();
         assertThat(sentFrames).as("two messages and one ping per tick").hasSize(32);
         runTick();
         assertThat(sentFrames).hasSize(32);
@@ -47,26 +49,27 @@ class ResendGuardTest {
     @Test
     void allowsNextResendWhenPeerStopsResponding() {
         sendMessage();
-        guard.recordResend(link);
+        guard.recordResend(channelLink, 0, 1);
 
         for (int tick = 0; tick < 10; tick++) {
             runTick();
         }
 
-        assertThat(guard.isResendInFlight(link)).isFalse();
+        assertThat(guard.isResendInFlight(channelLink, 0, 1)).isFalse();
     }
 
     @Test
-    void allowsResendOnAnotherLink() {
+    void allowsResendOnAnotherLinkOrChannel() {
         sendMessage();
-        guard.recordResend(link);
+        guard.recordResend(channelLink, 0, 1);
 
-        assertThat(guard.isResendInFlight(link)).isTrue();
-        assertThat(guard.isResendInFlight(context.getLinkToReplica(2, 0))).isFalse();
+        assertThat(guard.isResendInFlight(channelLink, 0, 1)).isTrue();
+        assertThat(guard.isResendInFlight(links.getLinkToNode(2, 0), 0, 1)).isFalse();
+        assertThat(guard.isResendInFlight(channelLink, 0, 2)).isFalse();
     }
 
     private void sendMessage() {
-        link.beginMessage(MessageType.CHANNEL_MESSAGE, 0);
+        link.beginMessage(MessageType.CHANNEL_ROWS, 0);
         context.sendFrames();
     }
 
@@ -74,6 +77,7 @@ class ResendGuardTest {
         nowNanos += PING_INTERVAL_NANOS;
         context.readClock();
         link.onTick();
+        guard.removeFinishedResends();
         context.sendFrames();
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
@@ -35,7 +36,7 @@ class BackupSourceTest {
 
     @Test
     void refusesABackupWhileChannelsAreSuspended() {
-        state.getChannels().startGeneration(0, 50_000, 0);
+        state.getChannels().startGeneration(0, 50_000, 0, FeatureLevel.LATEST);
 
         registerBackup();
 
@@ -47,7 +48,7 @@ class BackupSourceTest {
     void capturesOnlyACutWithoutSuspendedChannels(boolean suspended) {
         registerBackup();
         if (suspended) {
-            state.getChannels().startGeneration(0, 50_000, 0);
+            state.getChannels().startGeneration(0, 50_000, 0, FeatureLevel.LATEST);
         }
 
         source.onCut(CUT_NUMBER);

@@ -8,6 +8,7 @@ import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ChannelReconciler;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +71,7 @@ class ReconciliationGuardTest {
             default -> throw new UnsupportedOperationException(method);
         });
         var channels = new ChannelState(2);
-        channels.startGeneration(0, generation, 0);
+        channels.startGeneration(0, generation, 0, FeatureLevel.LATEST);
         long epoch = generation + epochOffset;
         var state = new ShardState(
                 new LogPosition(1, epoch, 0),
