@@ -13,4 +13,4 @@ Reloading that checkpoint without a restart would avoid the stop, and has not be
 
 ## Test
 
-`SimulationTest.survivesABitFlipInAVerifiedSnapshot` is expected to fail. It replays that seed, so a change of timing needs another one.
+`DamagedSnapshotScenarioTest.survivesABitFlipInAVerifiedSnapshot` is expected to fail. It first replayed that seed, which the next change of timing broke. It now flips a bit at several times before the end of a scripted installation.

@@ -1,7 +1,6 @@
 package io.sagaledger.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.simulator.runtime.TraceEvent;
 import java.io.PrintWriter;
@@ -17,8 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -50,17 +47,6 @@ class SimulationTest {
         }
 
         assertThat(uncovered).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "F264", withExceptions = MultipleFailuresError.class)
-    void survivesABitFlipInAVerifiedSnapshot() {
-        List<String> lines = new ArrayList<>();
-
-        SimulationResult result = Simulation.runSeed(830_462, lines::add);
-
-        assertThat(lines).anyMatch(line -> line.contains("BIT_FLIPPED") && line.contains("checkpoint.tmp"));
-        assertAll(() -> assertThat(result.failure()).isNull());
     }
 
     @ParameterizedTest
