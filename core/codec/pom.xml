@@ -9,4 +9,10 @@
   </parent>
   <artifactId>sagaledger-codec</artifactId>
   <description>Binary encoding primitives</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -94,14 +94,18 @@ public final class ByteReader {
                 position = end;
                 return Long.compress(word & (stopBits ^ (stopBits - 1)), Varints.PAYLOAD_BITS);
             }
+            if (stopBits == 0) {
+                return readVarLongByBytes(Long.compress(word, Varints.PAYLOAD_BITS), Long.BYTES);
+            }
         }
-        return readVarLongByBytes();
+        return readVarLongByBytes(0, 0);
     }
 
-    private long readVarLongByBytes() {
-        long value = 0;
-        int index = position;
-        for (int shift = 0; shift < Long.SIZE && index < limit; shift += 7) {
+    /** Continues a varint whose first {@code decodedBytes} bytes have the value {@code lowBits}. */
+    private long readVarLongByBytes(long lowBits, int decodedBytes) {
+        long value = lowBits;
+        int index = position + decodedBytes;
+        for (int shift = 7 * decodedBytes; shift < Long.SIZE && index < limit; shift += 7) {
             byte next = bytes[index++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable, reusable output buffer. {@link ByteReader} decodes what it writes. */
 public final class ByteWriter {
-    private static final int MAX_VARINT_BYTES = 10;
+    /** A varint is written as one or two whole words. */
+    private static final int VARINT_CAPACITY_BYTES = 2 * Long.BYTES;
 
     private byte[] bytes;
     private int size;
@@ -97,16 +98,33 @@ public final class ByteWriter {
 
     /** Writes unsigned LEB128. A negative value takes 10 bytes. */
     public void writeVarLong(long value) {
-        ensureCapacity(MAX_VARINT_BYTES);
-        if ((value >>> Varints.BITS_PER_WORD) != 0) {
-            writeLong(Long.expand(value, Varints.PAYLOAD_BITS) | Varints.CONTINUATION_BITS);
-            writeVarLong(value >>> Varints.BITS_PER_WORD);
-            return;
+        ensureCapacity(VARINT_CAPACITY_BYTES);
+        size = putVarLong(bytes, size, value);
+    }
+
+    /** Writes the first {@code count} of {@code values} like {@link #writeVarLong}, without their count. */
+    void writeVarLongs(long[] values, int count) {
+        ensureCapacity(count * VARINT_CAPACITY_BYTES);
+        int position = size;
+        for (int index = 0; index < count; index++) {
+            position = putVarLong(bytes, position, values[index]);
         }
-        long word = Long.expand(value, Varints.PAYLOAD_BITS);
+        size = position;
+    }
+
+    /** Returns the position after the varint. */
+    private static int putVarLong(byte[] target, int start, long value) {
+        int position = start;
+        long rest = value;
+        if ((rest >>> Varints.BITS_PER_WORD) != 0) {
+            LittleEndian.putLong(target, position, Long.expand(rest, Varints.PAYLOAD_BITS) | Varints.CONTINUATION_BITS);
+            position += Long.BYTES;
+            rest >>>= Varints.BITS_PER_WORD;
+        }
+        long word = Long.expand(rest, Varints.PAYLOAD_BITS);
         int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
-        LittleEndian.putLong(bytes, size, word | (Varints.CONTINUATION_BITS & ((1L << lastByteShift) - 1)));
-        size += lastByteShift / Byte.SIZE + 1;
+        LittleEndian.putLong(target, position, word | (Varints.CONTINUATION_BITS & ((1L << lastByteShift) - 1)));
+        return position + lastByteShift / Byte.SIZE + 1;
     }
 
     /** Writes a ZigZag varint, which is short for small values of either sign. */

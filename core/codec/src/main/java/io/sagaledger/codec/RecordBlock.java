@@ -61,12 +61,26 @@ public final class RecordBlock<T> {
         TypeRows type = countRecord(typeCode);
         Row row = type.rows.appendRow();
         type.layout.readRow(body, row);
+        return addEnvelope(typeCode, type, row, body.getArray(), body.getPosition(), body.getRemaining());
+    }
+
+    /** Like the other method, for a record whose row has the layout of its type. */
+    public Row addRecord(RowRecord record) {
+        TypeRows type = countRecord(record.getTypeCode());
+        Row row = type.rows.appendRow();
+        for (int column = 0; column < type.layout.getColumnCount(); column++) {
+            row.set(column, record.get(column));
+        }
+        return addEnvelope(record.getTypeCode(), type, row, record.getTail(), 0, record.getTail().length);
+    }
+
+    private Row addEnvelope(int typeCode, TypeRows type, Row row, byte[] tail, int tailOffset, int tailLength) {
         type.layout.clearTransientColumns(row);
         Row envelope = envelopes.appendRow();
         envelope.set(TYPE_CODE, typeCode);
-        envelope.set(TAIL_LENGTH, body.getRemaining());
-        if (body.hasRemaining()) {
-            writtenTails.writeRaw(body.getArray(), body.getPosition(), body.getRemaining());
+        envelope.set(TAIL_LENGTH, tailLength);
+        if (tailLength > 0) {
+            writtenTails.writeRaw(tail, tailOffset, tailLength);
         }
         return envelope;
     }
@@ -122,6 +136,19 @@ public final class RecordBlock<T> {
                 ? emptyTail
                 : new ByteReader(unreadTails.getArray(), unreadTails.skipBytes(tailLength), tailLength);
         return format.decodeRecord(typeCode, type.rows.get(type.decodedCount++), tail);
+    }
+
+    /** Like {@link #decodeRecord}, but copies the record to {@code target}. */
+    public void copyRecord(Row envelope, RowRecord target) {
+        int typeCode = getTypeCode(envelope);
+        TypeRows type = getTypeRows(typeCode);
+        int width = type.layout.getColumnCount();
+        Row row = type.rows.get(type.decodedCount++);
+        target.startRecord(typeCode, width);
+        for (int column = 0; column < width; column++) {
+            target.set(column, row.get(column));
+        }
+        target.readTail(unreadTails, envelope.getInt(TAIL_LENGTH));
     }
 
     private TypeRows countRecord(int typeCode) {

@@ -1,5 +1,7 @@
 package io.sagaledger.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /** A family of record types. The body of a record is the row of its type's {@link RowLayout}, followed by a tail of other bytes. */
 public interface RecordFormat<T> {
     /** Returns {@link RowLayout#EMPTY} for a type without a row. An unknown type may throw {@link MalformedDataException}. */
@@ -7,6 +9,11 @@ public interface RecordFormat<T> {
 
     /** The result may be a view of {@code row}. */
     T decodeRecord(int typeCode, Row row, ByteReader tail);
+
+    /** Returns an object that shows whichever record of {@code typeCode} is in {@code record}, or null if the type has no such view. */
+    default @Nullable T createView(int typeCode, RowRecord record) {
+        return null;
+    }
 
     default T readBody(int typeCode, ByteReader body) {
         RowLayout layout = getLayout(typeCode);

@@ -9,11 +9,11 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.log.RuntimeState;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.worker.HostContext;
@@ -173,10 +173,14 @@ class FeatureLevelTest {
     void refusesForwardedWriteWithUnknownOperationCodeWithoutLoggingIt() {
         ShardHost host = startOwner(new FeatureLevelConfig(1, 5, 5));
 
-        receiveMessage(
-                host,
-                MessageType.FORWARD,
-                new ForwardedWrite(1, 9, 1, Principal.OPERATOR, new WriteOfLevel(6))::writeTo);
+        receiveMessage(host, MessageType.FORWARD, message -> {
+            var write = new RequestRow();
+            write.startRecord(126, 0);
+            write.setEnvelope(Principal.OPERATOR, new WriteOfLevel(6), 0);
+            message.writeLong(9);
+            message.writeVarLong(1);
+            write.writeTo(message);
+        });
         applyEntry(host, "");
 
         assertThat(proposals).containsExactly("100105");

@@ -6,7 +6,6 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Coded;
 import io.sagaledger.replica.admission.ForwardRefusal;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelOrigin;
 import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.Principal;
@@ -28,9 +27,10 @@ class PeerFormatTest {
     @Test
     void pinsEnumCodes() {
         assertThat(describeCodes(MessageType.values()))
-                .isEqualTo("PING=1 PONG=2 CALL=3 REPLY=4 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_ROWS=9 "
-                        + "PROPOSE_SUSPENSION=20 CAPACITY=21 "
-                        + "UPLOAD_OFFER=24 UPLOAD_GRANT=25 PROPOSE_ARCHIVE_UPDATE=26 FORWARD_FENCE=15");
+                .isEqualTo(
+                        "PING=1 PONG=2 CALL=3 REPLY=4 REQUEST_ROW=32 RESPONSE_ROW=33 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_ROWS=9 "
+                                + "PROPOSE_SUSPENSION=20 CAPACITY=21 "
+                                + "UPLOAD_OFFER=24 UPLOAD_GRANT=25 PROPOSE_ARCHIVE_UPDATE=26 FORWARD_FENCE=15");
         assertThat(describeCodes(ForwardRefusal.values()))
                 .isEqualTo("UNAVAILABLE=1 OVERLOADED=2 DESTINATION_BLOCKED=3 NO_CAPACITY=4 KEY_USED=5 UNDECODABLE=6");
         assertThat(describeCodes(Refusal.Kind.values()))
@@ -47,14 +47,13 @@ class PeerFormatTest {
                 Stubs.PROTOCOL,
                 Stubs.createEnvironment(() -> 0, _ -> {}, frames::add));
 
-        new ForwardedWrite(0, 9, 4, new Principal(1, 2), new TestRequest(3))
-                .writeTo(context.beginMessage(1, MessageType.FORWARD, 2));
+        new TestRequest(3).toRow(new Principal(1, 2)).writeTo(context.beginMessage(1, MessageType.REQUEST_ROW, 2));
         context.beginMessage(1, MessageType.PROPOSE_CUT, 3).writeVarLong(300);
         context.sendFrames();
 
         assertThat(frames.stream().map(HexFormat.of()::formatHex))
                 .containsExactly("00" + "0100000000000000" + "01"
-                        + "10000000" + "0502" + "0900000000000000" + "04" + "0102" + "010103"
+                        + "0b000000" + "2002" + "c501" + "e840" + "00" + "0102" + "0103"
                         + "04000000" + "0703" + "ac02");
     }
 

@@ -12,6 +12,7 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class Stubs {
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
             case "getRequestFormat" -> TestRequest.FORMAT;
             case "getMessageFormat" -> TestMessage.FORMAT;
+            case "decodeResponse" -> TestResponse.decodeRow((ResponseRow) arguments[0]);
             case "readResponse" -> TestResponse.readFrom((ByteReader) arguments[0]);
             default -> null;
         });

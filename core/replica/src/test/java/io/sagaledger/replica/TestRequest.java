@@ -7,15 +7,18 @@ import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.Set;
 
 /** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
 public record TestRequest(int value, boolean capturesSnapshot, int weight) implements SingleShardRequest, CutRequest {
-    static final RecordFormat<TestRequest> FORMAT = new RecordFormat<>() {
+    public static final RecordFormat<TestRequest> FORMAT = new RecordFormat<>() {
         @Override
         public RowLayout getLayout(int typeCode) {
+            checkTypeCode(typeCode);
             return RowLayout.EMPTY;
         }
 
@@ -39,11 +42,18 @@ public record TestRequest(int value, boolean capturesSnapshot, int weight) imple
     }
 
     static TestRequest readFrom(ByteReader reader) {
-        int code = reader.readByte();
-        if (code != 1) {
-            throw new MalformedDataException("unknown request code=" + code);
-        }
+        checkTypeCode(reader.readByte());
         return new TestRequest(reader.readSlice().readByte());
+    }
+
+    private static void checkTypeCode(int typeCode) {
+        if (typeCode != 1) {
+            throw new MalformedDataException("unknown request code=" + typeCode);
+        }
+    }
+
+    public RequestRow toRow(Principal principal) {
+        return RequestRow.of(principal, this, 0, FORMAT);
     }
 
     @Override

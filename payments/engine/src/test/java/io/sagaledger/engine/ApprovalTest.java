@@ -17,6 +17,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -130,9 +131,9 @@ class ApprovalTest {
         cluster.applyEntry(0, replica -> {
             for (int index = 0; index < OutcomeNotices.MAX_COUNT_PER_ENDPOINT; index++) {
                 var request = new CreateTransfer(PAYER, "key" + index, PAYEE, 1, TIMEOUT_MILLIS, null, false, false);
-                var answer = (ApplyResult.Ready) replica.machine.applyWrite(bank, request, true);
+                var answer = (ApplyResult.ReadyRow) replica.machine.applyWrite(bank, request, true);
                 replica.machine.applyWrite(
-                        bank, new SubmitVerdict(((Response.Transfer) answer.response()).id(), false, 1), false);
+                        bank, new SubmitVerdict(new TransferResponseRow(answer.response()).id(), false, 1), false);
             }
         });
         cluster.runSaga(new SubmitVerdict(firstId, false, 1));

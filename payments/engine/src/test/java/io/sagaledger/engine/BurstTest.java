@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -86,7 +87,8 @@ class BurstTest {
                             longHold || random.nextBoolean(),
                             false));
             if (longHold) {
-                longHolds.add(((Response.Transfer) ((ApplyResult.Ready) result).response()).id());
+                longHolds.add(
+                        ((Response.Transfer) ResponseCodec.decodeRow(((ApplyResult.ReadyRow) result).response())).id());
             }
             if (random.nextInt(3) == 0) {
                 cluster.deliverMessage(random.nextInt(SHARDING.shardCount()));

@@ -16,11 +16,11 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
-import io.sagaledger.model.operation.transfer.TransferReadCall;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
@@ -130,7 +130,7 @@ class RefundedAmountTest {
 
     private long executeRead(Request read) {
         List<View> views = new ArrayList<>();
-        TransferReadCall.readTransfer(read, new RouteCall() {
+        var call = new RouteCall() {
             @Override
             public Principal getPrincipal() {
                 return Principal.OPERATOR;
@@ -151,7 +151,8 @@ class RefundedAmountTest {
             public void sendView(View view) {
                 views.add(view);
             }
-        });
+        };
+        call.submitRequest(call.getPrincipal(), read, response -> ((RowOperation) read).continueCall(response, call));
         assertThat(views).singleElement().isInstanceOfAny(Response.Transfer.class, View.RefundedTransfer.class);
         return views.getFirst() instanceof View.RefundedTransfer refunded ? refunded.refundedAmount() : 0;
     }

@@ -7,12 +7,15 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.ResponseRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +92,11 @@ final class TestReplica {
     CompletableFuture<Response> resolveResult(ApplyResult result) {
         return switch (result) {
             case ApplyResult.Ready ready -> CompletableFuture.completedFuture((Response) ready.response());
+            case ApplyResult.ReadyRow ready ->
+                CompletableFuture.completedFuture(ResponseCodec.decodeRow(ready.response()));
+            case ApplyResult.AwaitingState(long waitKey, int stateMask) ->
+                resolveResult(new ApplyResult.Pending(
+                        waitKey, change -> ((Response.Transfer) change).state().isIn(stateMask) ? change : null));
             case ApplyResult.Deferred deferred -> resolveResult(deferred.task().apply(history));
             case ApplyResult.GenerationRead pending ->
                 resolveResult(pending.read().apply(shard -> generations[shard]));
@@ -111,9 +119,22 @@ final class TestReplica {
                         new SentMessage(send.destinationShard(), send.message().toByteArray()));
             case Effect.CallEndpoint call ->
                 tasks.add((ApprovalTask) call.call().get());
+            case Effect.StateChange change -> notifyWaiters(change.getWaitKey(), decodeChange(change));
             case Effect.NotifyWaiter notification ->
                 notifyWaiters(notification.waitKey(), notification.response().get());
         }
+    }
+
+    /** Also checks that a saga's row and its object show the same. */
+    private static Response decodeChange(Effect.StateChange change) {
+        var row = new ResponseRow();
+        change.writeResponse(row);
+        Response response = ResponseCodec.decodeRow(row);
+        Response expected = ((Saga) change).toResponse();
+        if (!response.equals(expected)) {
+            throw new AssertionError("the row shows %s, expected %s".formatted(response, expected));
+        }
+        return response;
     }
 
     private void notifyWaiters(long waitKey, MachineResponse change) {

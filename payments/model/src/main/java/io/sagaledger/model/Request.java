@@ -106,9 +106,9 @@ public interface Request extends MachineRequest {
         /** Returns whether this request is a retry of the one that created {@code original}, which has the same key. */
         boolean isRetryOf(Response.Transfer original);
 
-        /** Returns whether the caller's wait ends when its transfer has {@code state}. */
-        default boolean isAnsweredIn(TransferState state) {
-            return state.isTerminal();
+        /** Returns the {@link TransferState#getBit bits} of the states that end the caller's wait. They include the terminal ones. */
+        default int getAnsweredStateMask() {
+            return TransferState.TERMINAL_MASK;
         }
     }
 

@@ -126,16 +126,8 @@ public sealed interface Response extends MachineResponse, View {
             List<Step> steps,
             TransferAttributes attributes,
             boolean creditApprovalRequested)
-            implements Response {
+            implements Response, TransferView {
         public static final int UNKNOWN_PARTICIPANT = -1;
-
-        public Metadata metadata() {
-            return attributes.metadata();
-        }
-
-        public @Nullable String reasonCode() {
-            return attributes.getReasonCode();
-        }
 
         public long getTimeoutMillis() {
             return deadlineMillis - steps.getFirst().timeMillis();
@@ -143,11 +135,6 @@ public sealed interface Response extends MachineResponse, View {
 
         public String key() {
             return packedKey.toString();
-        }
-
-        /** Only the operator sends deposits, withdrawals and fee sweeps, so their keys are its own. */
-        public boolean isKeyVisibleTo(Principal principal) {
-            return principal.isOperator() || (payer != 0 && payee != 0 && principal.canAccess(payerParticipantId));
         }
 
         public Transfer withId(TransferId newId) {

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.ResponseRow;
 
 /** The binary form of a {@link Response} in frames: a type code and a length, then the components in order. */
 public final class ResponseCodec {
@@ -172,6 +173,30 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.amount());
             }
         }
+    }
+
+    /** Returns {@code row} as an object. */
+    public static Response decodeRow(ResponseRow row) {
+        return switch (row.getTypeCode()) {
+            case TransferResponseRow.TYPE_CODE -> new TransferResponseRow(row).toResponse();
+            case AccountResponseRow.TYPE_CODE -> AccountResponseRow.getAccount(row);
+            default ->
+                throw new MalformedDataException(
+                        "typeCode=%d is not a known response row".formatted(row.getTypeCode()));
+        };
+    }
+
+    /** Puts {@code response} in {@code target}, or returns false if its type has no row. */
+    public static boolean tryEncodeRow(Response response, ResponseRow target) {
+        if (response instanceof Response.Transfer transfer) {
+            TransferResponseRow.setTransfer(target, transfer);
+            return true;
+        }
+        if (response instanceof Response.Account account) {
+            AccountResponseRow.setAccount(target, account);
+            return true;
+        }
+        return false;
     }
 
     public static Response readResponse(ByteReader reader) {

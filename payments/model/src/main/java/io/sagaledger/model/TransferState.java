@@ -13,6 +13,11 @@ public enum TransferState implements Coded {
 
     public static final CodeTable<TransferState> CODES = CodeTable.of(TransferState.class);
 
+    /** Masks have the bit of each state's code. */
+    public static final int ALL_MASK = -1;
+
+    public static final int TERMINAL_MASK = COMPLETED.getBit() | COMPENSATED.getBit();
+
     private final int code;
 
     TransferState(int code) {
@@ -22,6 +27,14 @@ public enum TransferState implements Coded {
     @Override
     public int getCode() {
         return code;
+    }
+
+    public int getBit() {
+        return 1 << code;
+    }
+
+    public boolean isIn(int stateMask) {
+        return (stateMask & getBit()) != 0;
     }
 
     public boolean isTerminal() {

@@ -89,18 +89,8 @@ class BandwidthScenarioTest {
         List<Operation> burst = IntStream.range(0, 350)
                 .mapToObj(index -> scenario.submitRequest(
                         "s1n1",
-                        new CreateTransfer(
-                                payer,
-                                PackedKey.of("large-" + index),
-                                payee,
-                                1,
-                                25_000,
-                                null,
-                                false,
-                                true,
-                                null,
-                                attributes,
-                                Response.PayeeHint.NONE)))
+                        new CreateTransfer(payer, PackedKey.of("large-" + index), payee, 1, 25_000, null, false, true)
+                                .withOptions(null, attributes)))
                 .toList();
 
         assertThat(burst).map(scenario::awaitResponse).hasOnlyElementsOfType(Response.Transfer.class);
@@ -126,17 +116,15 @@ class BandwidthScenarioTest {
         int ratePerSecond = 200;
         for (int index = 0; index < 3 * ratePerSecond; index++) {
             var transfer = new CreateTransfer(
-                    payers.get(index % 5),
-                    PackedKey.of("large-" + index),
-                    payers.get((index + 1) % 5),
-                    1,
-                    25_000,
-                    null,
-                    false,
-                    true,
-                    null,
-                    attributes,
-                    Response.PayeeHint.NONE);
+                            payers.get(index % 5),
+                            PackedKey.of("large-" + index),
+                            payers.get((index + 1) % 5),
+                            1,
+                            25_000,
+                            null,
+                            false,
+                            true)
+                    .withOptions(null, attributes);
             scenario.client.submitRequest(scenario.cluster.getNodes().get(index / 5 % 5), flooder, transfer, _ -> {});
             scenario.runFor(SECOND / ratePerSecond);
         }

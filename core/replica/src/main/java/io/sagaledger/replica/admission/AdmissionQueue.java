@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
  * The writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state and
@@ -57,13 +58,19 @@ final class AdmissionQueue {
 
     private int size;
 
+    private final Consumer<PendingWrite> onRefused;
+
+    AdmissionQueue(Consumer<PendingWrite> onRefused) {
+        this.onRefused = onRefused;
+    }
+
     void addOrRefuse(PendingWrite write, long nowNanos) {
         ParticipantQueue queue = queuesByKey.computeIfAbsent(
-                new QueueKey(write.principal.participantId(), write.write.getWorkClass()), _ -> new ParticipantQueue());
+                new QueueKey(write.write.getParticipantId(), write.write.getWorkClass()), _ -> new ParticipantQueue());
         if (queue.getWaitNanos(nowNanos)
                 > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
             queue.overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
-            write.callback.accept(WriteForwarder.OVERLOADED);
+            onRefused.accept(write);
             return;
         }
         if (queue.writes.isEmpty()) {
@@ -114,6 +121,6 @@ final class AdmissionQueue {
                 .removeIf(queue -> queue.writes.isEmpty()
                         && nowNanos >= queue.overloadedUntilNanos
                         && (turns.isEmpty() || queue.startTag <= virtualTime));
-        expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));
+        expired.forEach(onRefused);
     }
 }

@@ -1,33 +1,21 @@
 package io.sagaledger.replica.admission;
 
-import io.sagaledger.replica.machine.MachineRequest;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.routing.Reply;
-import java.util.function.Consumer;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 
-/** A client's write from its arrival at a replica until that replica applies it. */
+/** A client's write that cannot be forwarded at once, or whose result is no row. {@code sink} and {@code callId} are an address of the {@link ReplyDispatcher}. */
 final class PendingWrite {
-    final Principal principal;
-    final MachineRequest write;
-    final Consumer<Reply> callback;
+    final RequestRow write;
+    final int sink;
+    final long callId;
 
     /** When the write arrived, or when it left the {@link AdmissionQueue}. */
     long timerStartNanos;
 
-    /** The id, the epoch and the time of the latest forwarding. */
-    long requestId;
-
-    long epoch;
-
-    long forwardedNanos;
-
-    /** The weight with which the write counts in the {@link WriteWindow} now, or 0. */
-    int windowWeight;
-
-    PendingWrite(Principal principal, MachineRequest write, Consumer<Reply> callback, long arrivalNanos) {
-        this.principal = principal;
+    PendingWrite(RequestRow write, int sink, long callId, long timerStartNanos) {
         this.write = write;
-        this.callback = callback;
-        this.timerStartNanos = arrivalNanos;
+        this.sink = sink;
+        this.callId = callId;
+        this.timerStartNanos = timerStartNanos;
     }
 }

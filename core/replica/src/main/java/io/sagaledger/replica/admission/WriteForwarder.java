@@ -2,7 +2,8 @@ package io.sagaledger.replica.admission;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.RecordTable;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
@@ -10,22 +11,25 @@ import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.worker.IdMap;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards a replica's client writes to the owner and recognizes them in the replica's own log. */
@@ -46,20 +50,40 @@ public final class WriteForwarder {
     /** While the node's logs are nearly full, further writes wait in the queue, where participants take turns. */
     private static final int MAX_COUNT_WHEN_LOG_IS_FULL = 32;
 
+    private static final RowLayout STATE = new RowLayout();
+    private static final int SINK = STATE.addColumn();
+    private static final int CALL_ID = STATE.addColumn();
+    private static final int WEIGHT = STATE.addColumn();
+    private static final int EPOCH = STATE.addColumn();
+    private static final int FORWARDED_NANOS = STATE.addColumn();
+
+    /** See {@link PendingWrite#timerStartNanos}. */
+    private static final int TIMER_START_NANOS = STATE.addColumn();
+
+    /** Takes the writes of a replica that leads its shard. */
+    @FunctionalInterface
+    public interface LocalOwner {
+        /** {@code epoch} is the only one in which the write may be appended, so that a later epoch proves to its origin that it never will be. */
+        void admitWrite(int originNode, long requestId, long epoch, RequestRow write);
+    }
+
     private final HostContext context;
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
     private final ReadBarrierQueue reads;
-    private final Consumer<ForwardedWrite> localOwner;
+    private final ReplyDispatcher replies;
+    private final LocalOwner localOwner;
 
-    private final IdMap<PendingWrite> forwardedWrites = new IdMap<>();
+    /** By request id. These and the unsent writes count in the window. */
+    private final RecordTable forwardedWrites = new RecordTable(STATE.getColumnCount(), RequestRow.CAPACITY);
+
     /** Writes that are certainly not in the log. */
     private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
 
     private final WriteWindow window;
     private final CommitDelay commitDelay = new CommitDelay();
-    private final AdmissionQueue waitingWrites = new AdmissionQueue();
+    private final AdmissionQueue waitingWrites = new AdmissionQueue(pending -> sendReply(pending, OVERLOADED));
 
     private @Nullable PeerLink monitoredLink;
     /** Whether the link to the owner may have lost a write that no fence covers. */
@@ -83,7 +107,9 @@ public final class WriteForwarder {
             Supplier<ReplicatedStateMachine> machine,
             ResultResolver results,
             ReadBarrierQueue reads,
-            Consumer<ForwardedWrite> localOwner) {
+            ReplyDispatcher replies,
+            LocalOwner localOwner) {
+        this.replies = replies;
         this.context = context;
         this.replica = replica;
         this.machine = machine;
@@ -96,17 +122,17 @@ public final class WriteForwarder {
         this.lastRequestId = idOrigin;
     }
 
-    /** Control writes come from the operator or the cluster, and do not wait for the window. */
-    public void submitWrite(Principal principal, MachineRequest write, Consumer<Reply> callback) {
-        var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
+    /** Replies to an address of the {@link ReplyDispatcher}. Control writes come from the operator or the cluster, and do not wait for the window. */
+    public void submitWrite(RequestRow write, int sink, long callId) {
+        long nowNanos = context.getNowNanos();
         if (write.getWorkClass() == WorkClass.CONTROL_WRITE || (waitingWrites.size() == 0 && !isWindowFull())) {
-            forwardWrite(pending);
+            forwardWrite(write, sink, callId, nowNanos);
         } else if (replica.getGroupStatus().health() == Health.DEGRADED && !replica.isOwner()) {
             // This node's own delay fills the window, so the next site has capacity.
             // The owner always queues, because all nodes can be degraded at once.
-            callback.accept(Reply.Failed.NOT_SERVING);
+            replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
         } else {
-            waitingWrites.addOrRefuse(pending, context.getNowNanos());
+            waitingWrites.addOrRefuse(new PendingWrite(write.copy(), sink, callId, nowNanos), nowNanos);
         }
     }
 
@@ -128,55 +154,78 @@ public final class WriteForwarder {
     }
 
     private void forwardWrite(PendingWrite pending) {
+        forwardWrite(pending.write, pending.sink, pending.callId, pending.timerStartNanos);
+    }
+
+    private void forwardWrite(RequestRow write, int sink, long callId, long timerStartNanos) {
         GroupStatus status = replica.getGroupStatus();
-        if (!replica.isServing() || context.getNowNanos() > pending.timerStartNanos + COMMIT_TIMEOUT_NANOS) {
-            window.removeWrite(pending);
-            pending.callback.accept(Reply.Failed.NOT_SERVING);
+        if (!replica.isServing() || context.getNowNanos() > timerStartNanos + COMMIT_TIMEOUT_NANOS) {
+            replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
             return;
         }
-        window.addWrite(pending);
         if (status.leaderNode() == NodeIds.NONE) {
-            unsentWrites.add(pending);
+            deferWrite(new PendingWrite(write.copy(), sink, callId, timerStartNanos));
             return;
         }
-        pending.epoch = status.term();
-        pending.forwardedNanos = context.getNowNanos();
-        var forwarded = new ForwardedWrite(
-                context.getConfig().node(), ++lastRequestId, pending.epoch, pending.principal, pending.write);
-        pending.requestId = forwarded.requestId();
-        forwardedWrites.add(pending.requestId, pending);
+        long requestId = ++lastRequestId;
+        int slot = forwardedWrites.addId(requestId);
+        forwardedWrites.set(slot, SINK, sink);
+        forwardedWrites.set(slot, CALL_ID, callId);
+        forwardedWrites.set(slot, WEIGHT, write.getWeight());
+        forwardedWrites.set(slot, EPOCH, status.term());
+        forwardedWrites.set(slot, FORWARDED_NANOS, context.getNowNanos());
+        forwardedWrites.set(slot, TIMER_START_NANOS, timerStartNanos);
+        forwardedWrites.storeRecord(slot, write);
+        window.addWeight(write.getWeight());
         PeerLink leader = replica.findLinkToLeader();
         if (leader == null) {
-            localOwner.accept(forwarded);
+            localOwner.admitWrite(context.getConfig().node(), requestId, status.term(), write);
         } else {
-            forwarded.writeTo(leader.beginMessage(MessageType.FORWARD, replica.getShard()));
+            ByteWriter message = leader.beginMessage(MessageType.FORWARD, replica.getShard());
+            message.writeLong(requestId);
+            message.writeVarLong(status.term());
+            write.writeTo(message);
         }
+    }
+
+    /** Removes a forwarded write from the table and the window. */
+    private PendingWrite takeWrite(int slot) {
+        var pending = new PendingWrite(
+                new RequestRow(),
+                forwardedWrites.getInt(slot, SINK),
+                forwardedWrites.get(slot, CALL_ID),
+                forwardedWrites.get(slot, TIMER_START_NANOS));
+        forwardedWrites.loadRecord(slot, pending.write);
+        removeWrite(slot);
+        return pending;
+    }
+
+    private List<PendingWrite> takeWrites(LongStream requestIds) {
+        return requestIds
+                .mapToObj(requestId -> takeWrite(forwardedWrites.findSlot(requestId)))
+                .toList();
+    }
+
+    private LongStream listRequestIds(IntPredicate slotFilter) {
+        return Arrays.stream(forwardedWrites.listIds(slotFilter));
+    }
+
+    private void removeWrite(int slot) {
+        window.removeWeight(forwardedWrites.getInt(slot, WEIGHT));
+        forwardedWrites.removeSlot(slot);
+    }
+
+    private void sendReply(PendingWrite pending, Reply reply) {
+        replies.sendReply(pending.sink, pending.callId, reply);
     }
 
     private void deferWrite(PendingWrite pending) {
-        window.addWrite(pending);
+        window.addWeight(pending.write.getWeight());
         unsentWrites.add(pending);
     }
 
-    /** Passes a peer's write to the owner, or refuses it if it cannot be decoded. */
-    public void onForwardedWrite(int originNode, ByteReader message) {
-        long requestId = message.duplicate().readLong();
-        ForwardedWrite forwarded;
-        try {
-            forwarded = ForwardedWrite.readFrom(originNode, message, context.getProtocol());
-        } catch (MalformedDataException exception) {
-            sendRefusal(originNode, requestId, ForwardRefusal.UNDECODABLE);
-            return;
-        }
-        localOwner.accept(forwarded);
-    }
-
-    /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
-    public void sendRefusal(ForwardedWrite forwarded, ForwardRefusal refusal) {
-        sendRefusal(forwarded.originNode(), forwarded.requestId(), refusal);
-    }
-
-    private void sendRefusal(int originNode, long requestId, ForwardRefusal refusal) {
+    /** Tells the origin of a write, which may be this replica, that it was not appended. */
+    public void sendRefusal(int originNode, long requestId, ForwardRefusal refusal) {
         if (originNode == context.getConfig().node()) {
             handleRefusal(requestId, refusal);
             return;
@@ -191,87 +240,105 @@ public final class WriteForwarder {
     }
 
     private void handleRefusal(long requestId, ForwardRefusal refusal) {
-        PendingWrite pending = forwardedWrites.remove(requestId);
-        if (pending != null) {
-            window.removeWrite(pending);
-            switch (refusal) {
-                case OVERLOADED -> pending.callback.accept(OVERLOADED);
-                case DESTINATION_BLOCKED -> pending.callback.accept(DESTINATION_BLOCKED);
-                case UNDECODABLE ->
-                    pending.callback.accept(Reply.createRefusal(
-                            Refusal.Kind.CONFLICT,
-                            "The owner of shard=%d cannot decode the request, and may run an older release. The request had no effect."
-                                    .formatted(replica.getShard())));
-                case UNAVAILABLE -> deferWrite(pending);
-                case NO_CAPACITY -> reads.add(() -> confirmRefusal(pending), pending.callback);
-                case KEY_USED ->
-                    reads.add(
-                            () -> resolveResult(pending, machine.get().resolveRetry(pending.principal, pending.write)),
-                            pending.callback);
-            }
+        int slot = forwardedWrites.findSlot(requestId);
+        if (slot == RecordTable.NO_SLOT) {
+            return;
+        }
+        PendingWrite pending = takeWrite(slot);
+        switch (refusal) {
+            case OVERLOADED -> sendReply(pending, OVERLOADED);
+            case DESTINATION_BLOCKED -> sendReply(pending, DESTINATION_BLOCKED);
+            case UNDECODABLE ->
+                sendReply(
+                        pending,
+                        Reply.createRefusal(
+                                Refusal.Kind.CONFLICT,
+                                "The owner of shard=%d cannot decode the request, and may run an older release. The request had no effect."
+                                        .formatted(replica.getShard())));
+            case UNAVAILABLE -> deferWrite(pending);
+            case NO_CAPACITY -> reads.add(() -> confirmRefusal(pending), reply -> sendReply(pending, reply));
+            case KEY_USED -> reads.add(() -> resolveRetry(pending), reply -> sendReply(pending, reply));
         }
     }
 
     /** The owner has counted unapplied writes that may have used no capacity, so only the confirmed state refuses a client. */
     private void confirmRefusal(PendingWrite pending) {
-        MachineResponse refusal = machine.get().checkCapacity(pending.principal, pending.write, 0);
+        MachineResponse refusal = machine.get().checkCapacity(pending.write.getPrincipal(), decodeWrite(pending), 0);
         resolveResult(pending, refusal == null ? new ApplyResult.Resubmit(true) : new ApplyResult.Ready(refusal));
     }
 
     /** Called when the first entry of {@code epoch} is applied: writes of earlier epochs can no longer commit. */
     public void onEpochStarted(long epoch) {
-        unsentWrites.addAll(forwardedWrites.removeIf(pending -> pending.epoch < epoch));
+        takeWrites(listRequestIds(slot -> forwardedWrites.get(slot, EPOCH) < epoch))
+                .forEach(this::deferWrite);
         forwardUnsentWrites();
     }
 
     public long prefetchWrite(long requestId) {
-        PendingWrite pending = forwardedWrites.get(requestId);
-        return pending == null ? 0 : pending.forwardedNanos + pending.timerStartNanos;
+        int slot = forwardedWrites.findSlot(requestId);
+        return slot == RecordTable.NO_SLOT
+                ? 0
+                : forwardedWrites.get(slot, SINK) + forwardedWrites.get(slot, FORWARDED_NANOS);
     }
 
     public void onWriteApplied(long requestId, ApplyResult result) {
-        PendingWrite pending = removeAppliedWrite(requestId);
-        if (pending != null) {
-            resolveResult(pending, result);
+        int slot = forwardedWrites.findSlot(requestId);
+        if (slot == RecordTable.NO_SLOT) {
+            return;
+        }
+        recordLatency(slot);
+        if (ResultResolver.yieldsRow(result)) {
+            int sink = forwardedWrites.getInt(slot, SINK);
+            long callId = forwardedWrites.get(slot, CALL_ID);
+            removeWrite(slot);
+            results.resolveRow(result, true, sink, callId);
+        } else {
+            resolveResult(takeWrite(slot), result);
         }
     }
 
     public void onRetryApplied(long requestId) {
         if (fence != null && fence.requestId() == requestId) {
             fence = null;
-            unsentWrites.addAll(forwardedWrites.removeIf(pending -> pending.requestId < requestId));
+            takeWrites(listRequestIds(_ -> true).filter(id -> id < requestId)).forEach(this::deferWrite);
             return;
         }
-        PendingWrite pending = removeAppliedWrite(requestId);
-        if (pending != null) {
-            resolveResult(pending, machine.get().resolveRetry(pending.principal, pending.write));
+        int slot = forwardedWrites.findSlot(requestId);
+        if (slot != RecordTable.NO_SLOT) {
+            recordLatency(slot);
+            resolveRetry(takeWrite(slot));
         }
+    }
+
+    private void resolveRetry(PendingWrite pending) {
+        resolveResult(pending, machine.get().resolveRetry(pending.write.getPrincipal(), decodeWrite(pending)));
+    }
+
+    private MachineRequest decodeWrite(PendingWrite pending) {
+        return pending.write.decodeRequest(context.getProtocol().getRequestFormat());
     }
 
     private void resolveResult(PendingWrite pending, ApplyResult result) {
-        results.resolveWriteResult(pending.principal.participantId(), result, pending.callback, resubmit -> {
-            if (resubmit.delayed()) {
-                deferWrite(pending);
-            } else {
-                forwardWrite(pending);
-            }
-        });
+        results.resolveWriteResult(
+                pending.write.getParticipantId(), result, reply -> sendReply(pending, reply), resubmit -> {
+                    if (resubmit.delayed()) {
+                        deferWrite(pending);
+                    } else {
+                        forwardWrite(pending);
+                    }
+                });
     }
 
-    private @Nullable PendingWrite removeAppliedWrite(long requestId) {
-        PendingWrite pending = forwardedWrites.remove(requestId);
-        if (pending != null) {
-            lastForwardedNanos = pending.forwardedNanos;
-            lastAppliedNanos = context.getNowNanos();
-            commitDelay.recordLatency(lastAppliedNanos - lastForwardedNanos);
-            int weight = pending.windowWeight;
-            window.removeWrite(pending);
-            window.recordLatency(
-                    lastAppliedNanos - lastForwardedNanos,
-                    weight,
-                    window.getUsedWeight() + (long) weight * waitingWrites.size());
-        }
-        return pending;
+    /** Records that the write in {@code slot}, which is about to leave the window, was applied. */
+    private void recordLatency(int slot) {
+        lastForwardedNanos = forwardedWrites.get(slot, FORWARDED_NANOS);
+        lastAppliedNanos = context.getNowNanos();
+        commitDelay.recordLatency(lastAppliedNanos - lastForwardedNanos);
+        int weight = forwardedWrites.getInt(slot, WEIGHT);
+        window.recordLatency(
+                lastAppliedNanos - lastForwardedNanos,
+                weight,
+                window.getUsedWeight() - weight + (long) weight * waitingWrites.size());
     }
 
     /** Records that the replica applied an entry that was {@code ageMillis} old while it served. */
@@ -327,26 +394,25 @@ public final class WriteForwarder {
 
     /** Fails the writes whose deadline is not after {@code timeNanos}. */
     public void expireWrites(long timeNanos) {
-        forwardedWrites
-                .removeIf(pending -> getLastProgressNanos(pending) + COMMIT_TIMEOUT_NANOS <= timeNanos)
-                .forEach(pending -> {
-                    window.removeWrite(pending);
-                    pending.callback.accept(Reply.Failed.INTERRUPTED);
-                });
+        takeWrites(listRequestIds(slot -> getLastProgressNanos(slot) + COMMIT_TIMEOUT_NANOS <= timeNanos))
+                .forEach(pending -> sendReply(pending, Reply.Failed.INTERRUPTED));
         forwardUnsentWrites();
         admitWaitingWrites();
     }
 
-    /** While earlier writes are still being applied, {@code pending} is queued behind them. Sending it again would only lengthen that queue. */
-    private long getLastProgressNanos(PendingWrite pending) {
-        return lastForwardedNanos <= pending.forwardedNanos
-                ? Math.max(pending.timerStartNanos, lastAppliedNanos)
-                : pending.timerStartNanos;
+    /** While earlier writes are still being applied, that in {@code slot} is queued behind them. Sending it again would only lengthen that queue. */
+    private long getLastProgressNanos(int slot) {
+        long timerStartNanos = forwardedWrites.get(slot, TIMER_START_NANOS);
+        return lastForwardedNanos <= forwardedWrites.get(slot, FORWARDED_NANOS)
+                ? Math.max(timerStartNanos, lastAppliedNanos)
+                : timerStartNanos;
     }
 
     private void forwardUnsentWrites() {
         for (int remaining = unsentWrites.size(); remaining > 0; remaining--) {
-            forwardWrite(unsentWrites.remove());
+            PendingWrite pending = unsentWrites.remove();
+            window.removeWeight(pending.write.getWeight());
+            forwardWrite(pending);
         }
     }
 }

@@ -43,17 +43,12 @@ final class WriteWindow {
         return usedWeight;
     }
 
-    /** Has no effect if {@code pending} counts already. */
-    void addWrite(PendingWrite pending) {
-        if (pending.windowWeight == 0) {
-            pending.windowWeight = pending.write.getWeight();
-            usedWeight += pending.windowWeight;
-        }
+    void addWeight(int weight) {
+        usedWeight += weight;
     }
 
-    void removeWrite(PendingWrite pending) {
-        usedWeight -= pending.windowWeight;
-        pending.windowWeight = 0;
+    void removeWeight(int weight) {
+        usedWeight -= weight;
     }
 
     /**

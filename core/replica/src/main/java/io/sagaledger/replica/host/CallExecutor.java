@@ -12,22 +12,26 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes a router's call on one replica, or refuses it so that the router tries another. */
-final class CallExecutor {
+final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
     private final MachineProtocol protocol;
     private final int minActiveLevel;
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
+    private final ReplyDispatcher replies;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
     private final LogTimeQueue timedReads;
@@ -40,6 +44,7 @@ final class CallExecutor {
             ReplicaView replica,
             Supplier<ReplicatedStateMachine> machine,
             ResultResolver results,
+            ReplyDispatcher replies,
             WriteForwarder writes,
             ReadBarrierQueue reads,
             LogTimeQueue timedReads,
@@ -50,6 +55,7 @@ final class CallExecutor {
         this.replica = replica;
         this.machine = machine;
         this.results = results;
+        this.replies = replies;
         this.writes = writes;
         this.reads = reads;
         this.timedReads = timedReads;
@@ -58,21 +64,14 @@ final class CallExecutor {
     }
 
     void executeCall(Call call, Consumer<Reply> callback) {
-        if (!replica.isServing() && !canReadLocally(call)) {
-            callback.accept(Reply.Failed.NOT_SERVING);
-            return;
-        }
-        int activeLevel = Math.max(minActiveLevel, machine.get().getFeatureLevel());
-        if (call.getMinFeatureLevel() > activeLevel) {
-            callback.accept(Reply.createRefusal(
-                    Refusal.Kind.CONFLICT,
-                    "The request needs feature_level=%d, but shard=%d has feature_level=%d. Finalize the upgrade first."
-                            .formatted(call.getMinFeatureLevel(), replica.getShard(), activeLevel)));
+        Reply refusal = findRefusal(call.isLocalRead(), call.getMinFeatureLevel());
+        if (refusal != null) {
+            callback.accept(refusal);
             return;
         }
         switch (call) {
             case Call.Execute(Principal principal, MachineRequest request) ->
-                executeRequest(principal, request, callback);
+                executeObject(principal, request, callback);
             case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
             case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
             case Call.SupplementCut supplement -> callback.accept(cuts.supplementCut(supplement));
@@ -85,48 +84,94 @@ final class CallExecutor {
         }
     }
 
-    /** A replica that is cut off still answers reads that accept stale results. */
-    private boolean canReadLocally(Call call) {
-        GroupStatus status = replica.getGroupStatus();
-        return call.isLocalRead() && !status.hasQuorum() && !status.recovering() && !replica.isInstallingSnapshot();
-    }
-
-    private void executeRequest(Principal principal, MachineRequest request, Consumer<Reply> callback) {
-        if (request instanceof CutRequest) {
-            throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
-        } else if (request.getWorkClass().isWrite()) {
-            writes.submitWrite(principal, request, callback);
-        } else if (request.confirmed()) {
-            executeConfirmedRead(principal, request, callback);
+    /** Replies to an address of the {@link ReplyDispatcher}. */
+    void executeRequest(RequestRow request, int sink, long callId) {
+        Reply refusal = findRefusal(!request.isConfirmed(), request.getMinFeatureLevel());
+        if (refusal != null) {
+            replies.sendReply(sink, callId, refusal);
+        } else if (request.isWrite()) {
+            writes.submitWrite(request, sink, callId);
+        } else if (request.isConfirmed()) {
+            reads.addRow(request, sink, callId);
         } else {
-            executeLocalRead(principal, request, callback);
+            executeLocalRead(request.getPrincipal(), request.decodeRequest(protocol.getRequestFormat()), sink, callId);
         }
     }
 
-    private void executeConfirmedRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
-        Runnable execution = () -> results.resolveReadResult(
-                principal.participantId(), machine.get().executeRead(principal, read), callback);
-        reads.add(read, () -> timedReads.add(read, execution, callback), callback);
+    private @Nullable Reply findRefusal(boolean isLocalRead, int minFeatureLevel) {
+        if (!replica.isServing() && !(isLocalRead && canReadLocally())) {
+            return Reply.Failed.NOT_SERVING;
+        }
+        if (minFeatureLevel <= minActiveLevel) {
+            return null;
+        }
+        int activeLevel = Math.max(minActiveLevel, machine.get().getFeatureLevel());
+        return minFeatureLevel <= activeLevel
+                ? null
+                : Reply.createRefusal(
+                        Refusal.Kind.CONFLICT,
+                        "The request needs feature_level=%d, but shard=%d has feature_level=%d. Finalize the upgrade first."
+                                .formatted(minFeatureLevel, replica.getShard(), activeLevel));
+    }
+
+    /** A replica that is cut off still answers reads that accept stale results. */
+    private boolean canReadLocally() {
+        GroupStatus status = replica.getGroupStatus();
+        return !status.hasQuorum() && !status.recovering() && !replica.isInstallingSnapshot();
+    }
+
+    private void executeObject(Principal principal, MachineRequest request, Consumer<Reply> callback) {
+        if (request instanceof CutRequest) {
+            throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
+        }
+        long callId = replies.addCallback(callback);
+        if (request.getWorkClass().isWrite()) {
+            writes.submitWrite(
+                    RequestRow.of(principal, request, replica.getShard(), protocol.getRequestFormat()),
+                    ReplyDispatcher.CALLBACK_SINK,
+                    callId);
+        } else if (request.confirmed()) {
+            confirmRead(principal, request, ReplyDispatcher.CALLBACK_SINK, callId);
+        } else {
+            executeLocalRead(principal, request, ReplyDispatcher.CALLBACK_SINK, callId);
+        }
+    }
+
+    private void confirmRead(Principal principal, MachineRequest read, int sink, long callId) {
+        reads.add(() -> executeConfirmedRead(principal, read, sink, callId), replies.createCallback(sink, callId));
+    }
+
+    @Override
+    public void executeConfirmedRead(Principal principal, MachineRequest read, int sink, long callId) {
+        if (timedReads.hasReachedTimeOf(read)) {
+            answerRead(principal, read, sink, callId);
+        } else {
+            timedReads.add(read, () -> answerRead(principal, read, sink, callId), replies.createCallback(sink, callId));
+        }
+    }
+
+    private void answerRead(Principal principal, MachineRequest read, int sink, long callId) {
+        results.resolveReadResult(principal.participantId(), machine.get().executeRead(principal, read), sink, callId);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
-    private void executeLocalRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+    private void executeLocalRead(Principal principal, MachineRequest read, int sink, long callId) {
         timedReads.advanceLogFor(read);
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {
             results.resolveReadResult(
-                    principal.participantId(), replica.isServing() ? result : refuseWait(result), callback);
+                    principal.participantId(), replica.isServing() ? result : refuseWait(result), sink, callId);
         } else if (replica.isServing()) {
-            executeConfirmedRead(principal, read, callback);
+            confirmRead(principal, read, sink, callId);
         } else {
-            callback.accept(Reply.Failed.NOT_SERVING);
+            replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
         }
     }
 
     /** A replica that is cut off applies no entry that could end a wait, so the router must try another. */
     private static ApplyResult refuseWait(ApplyResult result) {
         return switch (result) {
-            case ApplyResult.Pending _ -> new ApplyResult.Resubmit(false);
+            case ApplyResult.Pending _, ApplyResult.AwaitingState _ -> new ApplyResult.Resubmit(false);
             case ApplyResult.GenerationRead(var read) ->
                 new ApplyResult.GenerationRead(read.andThen(CallExecutor::refuseWait));
             default -> result;

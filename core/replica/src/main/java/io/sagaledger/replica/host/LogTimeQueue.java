@@ -43,6 +43,10 @@ final class LogTimeQueue {
         this.localOwner = localOwner;
     }
 
+    boolean hasReachedTimeOf(MachineRequest request) {
+        return hasReached(request.getMinLogTimeMillis(context.getClusterTimeMillis()));
+    }
+
     /** Runs {@code read} once the log has reached the time that {@code request} needs, or fails {@code callback}. */
     void add(MachineRequest request, Runnable read, Consumer<Reply> callback) {
         long logTimeMillis = request.getMinLogTimeMillis(context.getClusterTimeMillis());

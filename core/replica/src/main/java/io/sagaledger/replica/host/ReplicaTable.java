@@ -1,9 +1,11 @@
 package io.sagaledger.replica.host;
 
 import io.sagaledger.consensus.Health;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.LocalReplicas;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The replicas that one worker hosts. */
 final class ReplicaTable implements LocalReplicas {
     private final @Nullable ShardReplica[] replicasByShard;
+    private final ReplyDispatcher replies;
     private final List<ShardReplica> replicas = new ArrayList<>();
     /** The shards that have moved away from this node, or have moved to it and not had a quorum since. */
     private final BitSet movingShards = new BitSet();
 
-    ReplicaTable(int groupCount) {
+    ReplicaTable(int groupCount, ReplyDispatcher replies) {
+        this.replies = replies;
         replicasByShard = new ShardReplica[groupCount];
     }
 
@@ -59,6 +63,16 @@ final class ReplicaTable implements LocalReplicas {
             callback.accept(Reply.Failed.NOT_SERVING);
         } else {
             replica.executeCall(call, callback);
+        }
+    }
+
+    @Override
+    public void executeRequest(RequestRow request, int sink, long callId) {
+        ShardReplica replica = findReplica(request.getShard());
+        if (replica == null) {
+            replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
+        } else {
+            replica.executeRequest(request, sink, callId);
         }
     }
 

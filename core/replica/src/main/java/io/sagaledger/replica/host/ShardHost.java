@@ -27,10 +27,15 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
-import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RowRequest;
 import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.CallServer;
+import io.sagaledger.replica.routing.CallbackClient;
+import io.sagaledger.replica.routing.ClientSink;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyCollector;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
@@ -57,7 +62,11 @@ public final class ShardHost implements ConsensusListener {
 
     private final HostContext context;
     private final ReplicaTable replicas;
+    private final ReplyDispatcher replies;
     private final Router router;
+    private final CallServer callServer;
+    private final CallbackClient callbackClient;
+    private final RequestRow forwardedRow = new RequestRow();
     private final EntryDecoder decoder;
     private final ChannelExchange channels;
     private final EndpointScheduler endpoints;
@@ -70,16 +79,20 @@ public final class ShardHost implements ConsensusListener {
 
     public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
         context = new HostContext(config, topology, protocol, environment);
-        replicas = new ReplicaTable(topology.sharding().getGroupCount());
+        replies = new ReplyDispatcher(protocol);
+        replicas = new ReplicaTable(topology.sharding().getGroupCount(), replies);
         decoder = new EntryDecoder(protocol);
         channels = new ChannelExchange(context);
-        router = new Router(context, replicas);
+        router = new Router(context, replicas, replies);
+        callServer = new CallServer(protocol, replicas, replies);
+        callbackClient = new CallbackClient(protocol, router);
         endpoints = new EndpointScheduler(context);
     }
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations, decoder, channels));
+        replicas.add(
+                new ShardReplica(context, shard, store, router, replies, endpoints, installations, decoder, channels));
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */
@@ -115,16 +128,40 @@ public final class ShardHost implements ConsensusListener {
     }
 
     private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
-        MachineProtocol protocol = context.getProtocol();
-        Sharding sharding = context.getTopology().sharding();
-        int shard = request.getShard(sharding);
-        if (shard < 0 || shard >= sharding.getGroupCount()) {
-            callback.accept(protocol.createProblem(new Refusal(
-                    Refusal.Kind.SHARD_NOT_FOUND, "id names shard=%d, which does not exist.".formatted(shard))));
+        int shard = request.getShard(context.getTopology().sharding());
+        if (hasShard(shard)) {
+            callbackClient.submitRequest(principal, request, shard, callback);
         } else {
-            router.callShard(
-                    shard, new Call.Execute(principal, request), reply -> callback.accept(reply.toResponse(protocol)));
+            callback.accept(createShardNotFound(shard));
         }
+    }
+
+    /** Returns the number under which {@link #submitRow} knows {@code client}. */
+    public int addClient(ClientSink client) {
+        return router.addClient(client);
+    }
+
+    /** Like {@link #submitRequest}, for a {@link RowRequest} whose response goes to {@code requestId} of {@code client}. */
+    public void submitRow(RequestRow request, int client, long requestId) {
+        if (hasShard(request.getShard())) {
+            router.routeRequest(request, client, requestId);
+        } else {
+            router.getClient(client)
+                    .sendResponse(
+                            requestId,
+                            request.decodeRequest(context.getProtocol().getRequestFormat()),
+                            createShardNotFound(request.getShard()));
+        }
+    }
+
+    private boolean hasShard(int shard) {
+        return shard >= 0 && shard < context.getTopology().sharding().getGroupCount();
+    }
+
+    private MachineResponse createShardNotFound(int shard) {
+        return context.getProtocol()
+                .createProblem(new Refusal(
+                        Refusal.Kind.SHARD_NOT_FOUND, "id names shard=%d, which does not exist.".formatted(shard)));
     }
 
     /** Passes the statuses of this site's reachable replicas, except the control shard's, to {@code callback}. Needs no quorum. */
@@ -172,10 +209,30 @@ public final class ShardHost implements ConsensusListener {
         }
         while (reader.hasRemaining()) {
             int length = reader.readInt();
-            ByteReader message = new ByteReader(frame, reader.skipBytes(length), length);
-            dispatchMessage(link, MessageType.readFrom(message), message.readVarInt(), message);
+            int end = reader.getPosition() + length;
+            MessageType type = MessageType.readFrom(reader);
+            int shard = reader.readVarInt();
+            switch (type) {
+                case REQUEST_ROW -> callServer.onRequestRow(link, reader);
+                case RESPONSE_ROW -> router.onResponseRow(link, reader);
+                case FORWARD -> onForwardedWrite(link, shard, reader);
+                default -> {
+                    int bodyLength = end - reader.getPosition();
+                    dispatchMessage(link, type, shard, new ByteReader(frame, reader.skipBytes(bodyLength), bodyLength));
+                }
+            }
+            reader.skipBytes(end - reader.getPosition());
         }
-        router.deliverReplies();
+    }
+
+    private void onForwardedWrite(PeerLink link, int shard, ByteReader message) {
+        long requestId = message.readLong();
+        long epoch = message.readVarLong();
+        forwardedRow.readFrom(message);
+        ShardReplica replica = replicas.findReplica(shard);
+        if (replica != null) {
+            replica.admitWrite(link.getNode(), requestId, epoch, forwardedRow);
+        }
     }
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
@@ -184,7 +241,7 @@ public final class ShardHost implements ConsensusListener {
             case PONG ->
                 link.onPong(
                         message.readVarLong(), message.readVarLong(), message.hasRemaining() && message.readBoolean());
-            case CALL -> router.onCall(link, shard, message);
+            case CALL -> callServer.onCall(link, shard, message);
             case REPLY -> router.onReply(link, message);
             case CHANNEL_ROWS -> channels.onRows(link, message);
             default -> {

@@ -10,7 +10,6 @@ import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.admission.ForwardFence;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelExchange;
@@ -35,6 +34,7 @@ import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.ownership.CapacityExchange;
 import io.sagaledger.replica.ownership.OwnerPorts;
@@ -47,6 +47,7 @@ import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
@@ -105,6 +106,7 @@ final class ShardReplica implements ReplicaView {
             int shard,
             ShardStore store,
             Router router,
+            ReplyDispatcher replies,
             EndpointScheduler endpoints,
             InstallationPacer installations,
             EntryDecoder decoder,
@@ -116,11 +118,14 @@ final class ShardReplica implements ReplicaView {
         this.installations = installations;
         Sharding sharding = context.getTopology().sharding();
         machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
-        waiters = new OutcomeWaiters(context);
+        waiters = new OutcomeWaiters(context, replies);
         results = new ResultResolver(
-                store, waiters, () -> state.getChannels().getSuspensions().captureGenerations(shard));
-        reads = new ReadBarrierQueue(context, shard, this::getMachine);
-        writes = new WriteForwarder(context, this, this::getMachine, results, reads, this::admitWrite);
+                store,
+                waiters,
+                replies,
+                () -> state.getChannels().getSuspensions().captureGenerations(shard));
+        reads = new ReadBarrierQueue(context, shard, this::getMachine, replies);
+        writes = new WriteForwarder(context, this, this::getMachine, results, reads, replies, this::admitWrite);
         timedReads = new LogTimeQueue(context, this, this::getState, this::addFence);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(
@@ -129,6 +134,7 @@ final class ShardReplica implements ReplicaView {
                 this,
                 this::getMachine,
                 results,
+                replies,
                 writes,
                 reads,
                 timedReads,
@@ -246,8 +252,12 @@ final class ShardReplica implements ReplicaView {
         }
     }
 
-    private void admitWrite(ForwardedWrite forwarded) {
-        ownership.admitWrite(forwarded);
+    void executeRequest(RequestRow request, int sink, long callId) {
+        calls.executeRequest(request, sink, callId);
+    }
+
+    void admitWrite(int originNode, long requestId, long epoch, RequestRow write) {
+        ownership.admitWrite(originNode, requestId, epoch, write);
     }
 
     private void addFence(int originNode, ForwardFence fence) {
@@ -265,7 +275,7 @@ final class ShardReplica implements ReplicaView {
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
             case FORWARD_FENCE -> ownership.addFence(link.getNode(), ForwardFence.readFrom(message));
-            case FORWARD -> writes.onForwardedWrite(link.getNode(), message);
+
             case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> addCut(message.readVarLong());
             case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));
@@ -279,7 +289,7 @@ final class ShardReplica implements ReplicaView {
             case UPLOAD_OFFER -> uploads.onOffer(link, message);
             case UPLOAD_GRANT -> uploads.onGrant(message.readVarLong());
             case PROPOSE_ARCHIVE_UPDATE -> uploads.onProposal(message);
-            case PING, PONG, CALL, REPLY, CHANNEL_ROWS ->
+            case PING, PONG, CALL, REPLY, REQUEST_ROW, RESPONSE_ROW, FORWARD, CHANNEL_ROWS ->
                 throw new IllegalArgumentException("type=%s is not addressed to a replica".formatted(type));
         }
     }
@@ -321,7 +331,7 @@ final class ShardReplica implements ReplicaView {
     }
 
     void onReadBarrier(long token) {
-        reads.onBarrier(token);
+        reads.onBarrier(token, calls);
     }
 
     /** Returns every waiting call to its router, which tries another replica. */
@@ -465,6 +475,7 @@ final class ShardReplica implements ReplicaView {
 
     private void handleEffect(Effect effect) {
         switch (effect) {
+            case Effect.StateChange change -> waiters.onStateChange(change);
             case Effect.SendMessage(int destination, ByteWriter message) -> sender.sendMessage(destination, message);
             case Effect.CallEndpoint(var call) -> ownership.addEndpointCall(call);
             case Effect.NotifyWaiter notification -> waiters.addNotification(notification);

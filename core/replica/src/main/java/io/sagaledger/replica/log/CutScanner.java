@@ -64,5 +64,8 @@ public final class CutScanner implements EntrySink {
     public void addArchiveUpdate(ByteReader update) {}
 
     @Override
+    public void flushWrites() {}
+
+    @Override
     public void flushCommands() {}
 }

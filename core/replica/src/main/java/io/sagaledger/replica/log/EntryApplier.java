@@ -209,6 +209,13 @@ public final class EntryApplier implements EntrySink {
     }
 
     @Override
+    public void flushWrites() {
+        if (!batch.writes.isEmpty()) {
+            flushCommands();
+        }
+    }
+
+    @Override
     public void flushCommands() {
         List<MachineMessage> messages = batch.messages;
         List<MachineRequest> writes = batch.writes;

@@ -1,14 +1,15 @@
 package io.sagaledger.replica.log;
 
-import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.RecordBlock;
+import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
  * then all other commands. A message often frees a row, which a write then reuses while it is in the CPU cache.
  */
 public final class EntryBuilder {
+    private static final int ESTIMATED_BYTES_PER_COLUMN = 4;
+
+    private final RecordFormat<? extends MachineRequest> requestFormat;
     private final MessageBlock messages;
     private final WriteBlock writes;
     private final ByteWriter messageCommands = new ByteWriter();
@@ -31,6 +35,7 @@ public final class EntryBuilder {
     public EntryBuilder(MachineProtocol protocol) {
         messages = new MessageBlock(protocol);
         writes = new WriteBlock(protocol);
+        requestFormat = protocol.getRequestFormat();
     }
 
     public boolean isEmpty() {
@@ -57,10 +62,12 @@ public final class EntryBuilder {
 
     /** See {@link CommandSink#addWrite}. */
     public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
-        scratch.clear();
-        write.writeTo(scratch);
-        addedBytes += scratch.size();
-        writes.addWrite(originSite, requestId, principal, new ByteReader(scratch.getArray(), 0, scratch.size()));
+        addWrite(originSite, requestId, RequestRow.of(principal, write, 0, requestFormat));
+    }
+
+    public void addWrite(int originSite, long requestId, RequestRow write) {
+        addedBytes += ESTIMATED_BYTES_PER_COLUMN * (1 + write.getWidth()) + write.getTail().length;
+        writes.addWrite(originSite, requestId, write);
         if (writes.size() == RecordBlock.MAX_RECORD_COUNT) {
             endWriteBlock();
         }

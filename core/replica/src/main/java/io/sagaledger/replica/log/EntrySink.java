@@ -24,4 +24,7 @@ interface EntrySink extends CommandSink {
 
     /** Finishes with the messages so far, whose rows the decoder is about to reuse. */
     void flushCommands();
+
+    /** Like {@link #flushCommands}, for the writes. It has no effect if there are none. */
+    void flushWrites();
 }

@@ -7,7 +7,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ApplyResult {
     record Ready(MachineResponse response) implements ApplyResult {}
 
-    /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result is not {@link Pending}. */
+    /** A frequent response. The machine reuses {@code response} for its next command. */
+    record ReadyRow(ResponseRow response) implements ApplyResult {}
+
+    /** Is answered by the first {@link Effect.StateChange} of {@code waitKey} whose state has its bit in {@code stateMask}. */
+    record AwaitingState(long waitKey, int stateMask) implements ApplyResult {}
+
+    /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result does not wait for a change. */
     record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
 
     /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. It is or yields a {@link Deferred}. */
@@ -16,7 +22,7 @@ public sealed interface ApplyResult {
     /** A read that also needs the state of the shard's channels. {@code read} runs at once, on the apply thread. */
     record GenerationRead(Function<ReconciledGenerations, ApplyResult> read) implements ApplyResult {}
 
-    /** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
+    /** Waits for the first {@link Effect.NotifyWaiter} or {@link Effect.StateChange} of {@code waitKey} from which {@code resolver} derives a response. */
     record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
             implements ApplyResult {}
 

@@ -16,4 +16,14 @@ public sealed interface Effect {
      * returns, and is lazy because most replicas have no waiter.
      */
     record NotifyWaiter(long waitKey, Supplier<? extends MachineResponse> response) implements Effect {}
+
+    /** Like {@link NotifyWaiter}, for a frequent change whose response is a row. It also answers {@link ApplyResult.AwaitingState}. */
+    non-sealed interface StateChange extends Effect {
+        long getWaitKey();
+
+        /** Returns the new state, from 0 to 31. */
+        int getStateCode();
+
+        void writeResponse(ResponseRow target);
+    }
 }

@@ -28,6 +28,9 @@ public interface MachineProtocol {
     /** Consumes exactly what {@link MachineResponse#writeTo} wrote. */
     MachineResponse readResponse(ByteReader reader);
 
+    /** Returns {@code row} as an immutable object. */
+    MachineResponse decodeResponse(ResponseRow row);
+
     /** Consumes exactly what {@link MachineStatistics#writeTo} wrote. */
     MachineStatistics readStatistics(ByteReader reader);
 

@@ -3,6 +3,7 @@ package io.sagaledger.replica.machine;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The authenticated caller. Shards check that {@code tokenId} is still valid when they apply a request.
@@ -13,6 +14,9 @@ public record Principal(int participantId, int tokenId, int tokenChecksum) {
     /** The cluster itself, with an operator's rights and no token. Participant id 0 also owns whatever was created without a participant. */
     public static final Principal OPERATOR = new Principal(0, 0);
 
+    /** By the low bits of the token id, which are nearly consecutive. An element is immutable, so a race only repeats an allocation. */
+    private static final @Nullable Principal[] CACHE = new Principal[1 << 14];
+
     public Principal(int participantId, int tokenId) {
         this(participantId, tokenId, 0);
     }
@@ -22,7 +26,13 @@ public record Principal(int participantId, int tokenId, int tokenChecksum) {
         if (token < 0 || (int) token < 0) {
             throw new MalformedDataException("token=%d has a negative id or checksum".formatted(token));
         }
-        return new Principal(participantId, (int) token, (int) (token >>> Integer.SIZE));
+        int index = (int) token & (CACHE.length - 1);
+        Principal cached = CACHE[index];
+        if (cached == null || cached.participantId != participantId || cached.encodeToken() != token) {
+            cached = new Principal(participantId, (int) token, (int) (token >>> Integer.SIZE));
+            CACHE[index] = cached;
+        }
+        return cached;
     }
 
     /** Returns {@code tokenId} with {@code tokenChecksum} in the upper half. */

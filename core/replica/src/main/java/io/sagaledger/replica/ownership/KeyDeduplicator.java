@@ -4,11 +4,9 @@ import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardRefusal;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.KeyUsage;
-import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.List;
 import java.util.function.Function;
@@ -55,47 +53,52 @@ final class KeyDeduplicator {
         historyFilter = ports.store()::mightContain;
     }
 
-    /** Returns the key hash of each write, or 0 if it has no key, and reads the memory that their checks need. */
-    long[] prefetchKeys(List<ForwardedWrite> writes) {
+    /** Sets the key hash of the keyed {@code writes} from {@code start} to {@code end}, and reads the memory that their checks need. */
+    void prefetchKeys(List<ForwardedWrite> writes, int start, int end) {
         ReplicatedStateMachine machine = ports.getMachine();
-        long[] keyHashes = new long[writes.size()];
+        long[] keyHashes = new long[end - start];
         for (int index = 0; index < keyHashes.length; index++) {
-            MachineRequest write = writes.get(index).write();
-            keyHashes[index] = write.getIdempotency() == Idempotency.KEYED ? machine.hashKey(write) : 0;
+            ForwardedWrite forwarded = writes.get(start + index);
+            forwarded.keyHash =
+                    forwarded.row.getIdempotency() == Idempotency.KEYED ? machine.hashKey(forwarded.getWrite()) : 0;
+            keyHashes[index] = forwarded.keyHash;
         }
         prefetchSink = reservedHashes.prefetchSlots(keyHashes)
                 + machine.prefetchKeys(keyHashes)
                 + ports.store().prefetchKeys(keyHashes);
-        return keyHashes;
     }
 
     /** Appends the write if its key is unused, and a retry marker otherwise. */
-    void appendWriteOrRetry(ForwardedWrite forwarded, long keyHash) {
+    void appendWriteOrRetry(ForwardedWrite forwarded) {
+        long keyHash = forwarded.keyHash;
         ReplicatedStateMachine machine = ports.getMachine();
         // If a reserved hash belongs to another key, the origin finds no original and forwards the write again.
         if (!reservedHashes.add(keyHash)) {
             appendRetry(forwarded);
             return;
         }
-        switch (machine.checkKey(keyHash, forwarded.write(), historyFilter)) {
-            case KeyUsage.Known known -> onKeyChecked(forwarded, keyHash, known == KeyUsage.Known.USED);
-            case KeyUsage.Unknown unknown -> {
-                Runnable onLookupFailed = storageFaults.startLookup();
-                ports.store()
-                        .readHistory(
-                                forwarded.principal().participantId(),
-                                unknown.isUsed()::test,
-                                used -> onKeyChecked(forwarded, keyHash, used),
-                                () -> {
-                                    onLookupFailed.run();
-                                    reservedHashes.remove(keyHash);
-                                    ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
-                                },
-                                // The local index matched the key. The origin reads its record again, and reports the
-                                // failure.
-                                _ -> onKeyChecked(forwarded, keyHash, true));
-            }
+        KeyUsage usage = machine.checkKey(keyHash, forwarded.getWrite(), historyFilter);
+        if (usage instanceof KeyUsage.Unknown unknown) {
+            searchHistory(forwarded.copy(), unknown);
+        } else {
+            onKeyChecked(forwarded, usage == KeyUsage.Known.USED);
         }
+    }
+
+    private void searchHistory(ForwardedWrite forwarded, KeyUsage.Unknown unknown) {
+        Runnable onLookupFailed = storageFaults.startLookup();
+        ports.store()
+                .readHistory(
+                        forwarded.row.getParticipantId(),
+                        unknown.isUsed()::test,
+                        used -> onKeyChecked(forwarded, used),
+                        () -> {
+                            onLookupFailed.run();
+                            reservedHashes.remove(forwarded.keyHash);
+                            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+                        },
+                        // The local index matched the key. The origin reads its record again, and reports the failure.
+                        _ -> onKeyChecked(forwarded, true));
     }
 
     void countAppliedKey() {
@@ -114,7 +117,8 @@ final class KeyDeduplicator {
         appliedKeyCount = 0;
     }
 
-    private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
+    private void onKeyChecked(ForwardedWrite forwarded, boolean used) {
+        long keyHash = forwarded.keyHash;
         // A lookup can outlast the ownership, and the machine that an installation releases.
         if (ports.replica().isInstallingSnapshot()) {
             reservedHashes.remove(keyHash);
@@ -147,30 +151,26 @@ final class KeyDeduplicator {
 
     /** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
     private @Nullable ForwardRefusal checkDestination(ForwardedWrite forwarded) {
-        int destination = ports.getMachine().getDestinationShard(forwarded.write());
+        int destination = ports.getMachine().getDestinationShard(forwarded.getWrite());
         if (destination < 0) {
             return null;
         }
         if (ports.sender().isBlocked(destination)) {
             return ForwardRefusal.DESTINATION_BLOCKED;
         }
-        return ports.sender().admitMessage(destination, forwarded.principal().participantId())
+        return ports.sender().admitMessage(destination, forwarded.row.getParticipantId())
                 ? null
                 : ForwardRefusal.OVERLOADED;
     }
 
     private void appendWrite(ForwardedWrite forwarded, long keyHash) {
         hashesInLogOrder.addLast(keyHash);
-        entry.addWrite(
-                NodeIds.getSite(forwarded.originNode()),
-                forwarded.requestId(),
-                forwarded.principal(),
-                forwarded.write());
+        entry.addWrite(NodeIds.getSite(forwarded.originNode), forwarded.requestId, forwarded.row);
     }
 
     private void appendRetry(ForwardedWrite forwarded) {
         if (ports.hasCapacity(forwarded, 0)) {
-            entry.addRetry(NodeIds.getSite(forwarded.originNode()), forwarded.requestId());
+            entry.addRetry(NodeIds.getSite(forwarded.originNode), forwarded.requestId);
         } else {
             ports.refuseWrite(forwarded, ForwardRefusal.KEY_USED);
         }

@@ -1,12 +1,12 @@
 package io.sagaledger.replica.ownership;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.channel.ChannelProposer;
@@ -19,6 +19,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
@@ -57,7 +58,11 @@ final class Owner implements CallOwner, ChannelProposer {
     /** By the id origin of a replica's writes, the highest fenced id. */
     private final TreeMap<Long, Long> fences = new TreeMap<>();
 
-    private List<ForwardedWrite> receivedWrites = new ArrayList<>();
+    /** The first {@link #receivedCount} wait for their admission, and the others for their reuse. */
+    private final List<ForwardedWrite> receivedWrites = new ArrayList<>();
+
+    private int receivedCount;
+    private boolean admitting;
     private long unappliedBytes;
     private long nextProposalNanos = Long.MIN_VALUE;
     private long proposedCutNumber;
@@ -112,28 +117,44 @@ final class Owner implements CallOwner, ChannelProposer {
         return context.getNowNanos() < getLeaseExpiryNanos();
     }
 
-    /** Queues {@code forwarded} until the end of the cycle at most, so that the cache misses of several key checks overlap. */
-    void receiveWrite(ForwardedWrite forwarded) {
-        receivedWrites.add(forwarded);
-        if (receivedWrites.size() == MAX_RECEIVED_COUNT) {
+    /** Queues {@code write} until the end of the cycle at most, so that the cache misses of several key checks overlap. */
+    void receiveWrite(int originNode, long requestId, RequestRow write) {
+        if (receivedCount == receivedWrites.size()) {
+            receivedWrites.add(new ForwardedWrite());
+        }
+        try {
+            receivedWrites
+                    .get(receivedCount)
+                    .initialize(
+                            originNode, requestId, write, context.getProtocol().getRequestFormat());
+        } catch (MalformedDataException _) {
+            ports.refusals().sendRefusal(originNode, requestId, ForwardRefusal.UNDECODABLE);
+            return;
+        }
+        if (++receivedCount >= MAX_RECEIVED_COUNT) {
             admitReceivedWrites();
         }
     }
 
     private void admitReceivedWrites() {
+        if (admitting) {
+            return;
+        }
+        admitting = true;
         // A refusal's callback can submit another write.
-        while (!receivedWrites.isEmpty()) {
-            List<ForwardedWrite> batch = receivedWrites;
-            receivedWrites = new ArrayList<>(batch.size());
-            long[] keyHashes = keys.prefetchKeys(batch);
-            for (int index = 0; index < keyHashes.length; index++) {
-                admitWrite(batch.get(index), keyHashes[index]);
+        for (int start = 0; start < receivedCount; ) {
+            int end = Math.min(receivedCount, start + MAX_RECEIVED_COUNT);
+            keys.prefetchKeys(receivedWrites, start, end);
+            for (; start < end; start++) {
+                admitWrite(receivedWrites.get(start));
             }
         }
+        receivedCount = 0;
+        admitting = false;
     }
 
-    private void admitWrite(ForwardedWrite forwarded, long keyHash) {
-        boolean keyed = forwarded.write().getIdempotency() == Idempotency.KEYED;
+    private void admitWrite(ForwardedWrite forwarded) {
+        boolean keyed = forwarded.row.getIdempotency() == Idempotency.KEYED;
         // A retry of a stored key changes nothing, so a keyed write is checked once its key is known to be unused.
         ForwardRefusal refusal = keyed ? null : checkNewWrite(forwarded);
         if (mayHaveLostSettings() || isFenced(forwarded)) {
@@ -142,21 +163,17 @@ final class Owner implements CallOwner, ChannelProposer {
             ports.refuseWrite(forwarded, refusal);
         } else if (!tryAdmitBytes(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
-        } else if (isStorageBehind(forwarded.write())) {
+        } else if (isStorageBehind(forwarded.row)) {
             // The origin repeats an unavailable write, at the next owner if there is one.
             ports.refuseWrite(
                     forwarded,
                     storageFaults.isHandoverExpected() ? ForwardRefusal.UNAVAILABLE : ForwardRefusal.OVERLOADED);
         } else if (keyed) {
-            keys.appendWriteOrRetry(forwarded, keyHash);
+            keys.appendWriteOrRetry(forwarded);
         } else if (!ports.hasCapacity(forwarded, 0)) {
             ports.refuseWrite(forwarded, ForwardRefusal.NO_CAPACITY);
         } else {
-            entry.addWrite(
-                    NodeIds.getSite(forwarded.originNode()),
-                    forwarded.requestId(),
-                    forwarded.principal(),
-                    forwarded.write());
+            entry.addWrite(NodeIds.getSite(forwarded.originNode), forwarded.requestId, forwarded.row);
         }
         proposeIfFull();
     }
@@ -168,15 +185,15 @@ final class Owner implements CallOwner, ChannelProposer {
     }
 
     private boolean isFenced(ForwardedWrite forwarded) {
-        Map.Entry<Long, Long> fence = fences.isEmpty() ? null : fences.floorEntry(forwarded.requestId());
-        return fence != null && forwarded.requestId() < fence.getValue();
+        Map.Entry<Long, Long> fence = fences.isEmpty() ? null : fences.floorEntry(forwarded.requestId);
+        return fence != null && forwarded.requestId < fence.getValue();
     }
 
     private @Nullable ForwardRefusal checkNewWrite(ForwardedWrite forwarded) {
         if (isFenced(forwarded)) {
             return ForwardRefusal.UNAVAILABLE;
         }
-        if (!reconciliation.blocksWrite(forwarded.write())) {
+        if (!reconciliation.blocksWrite(forwarded.getWrite())) {
             return null;
         }
         return reconciliationTimedOut ? ForwardRefusal.DESTINATION_BLOCKED : ForwardRefusal.UNAVAILABLE;
@@ -184,14 +201,13 @@ final class Owner implements CallOwner, ChannelProposer {
 
     /** Finishing admitted work comes before admitting more. */
     private boolean tryAdmitBytes(ForwardedWrite forwarded) {
-        MachineRequest write = forwarded.write();
+        RequestRow write = forwarded.row;
         return unappliedBytes < (write.getWorkClass() == WorkClass.DECISION ? 2 : 1) * MAX_UNAPPLIED_BYTES
                 || (unappliedBytes < MAX_UNAPPLIED_BYTES * 3 / 2
-                        && reserve.tryAdmitWrite(
-                                forwarded.principal().participantId(), write.getWeight(), context.getNowNanos()));
+                        && reserve.tryAdmitWrite(write.getParticipantId(), write.getWeight(), context.getNowNanos()));
     }
 
-    private boolean isStorageBehind(MachineRequest write) {
+    private boolean isStorageBehind(RequestRow write) {
         boolean logFull = write.getWorkClass() == WorkClass.NEW_WRITE
                 && context.getEnvironment().getCapacity().getLogMemory().isFull()
                 && (unappliedBytes >= MAX_ENTRY_BYTES || ports.replica().isAwaitingCheckpoint());

@@ -2,13 +2,12 @@ package io.sagaledger.replica.ownership;
 
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.admission.ForwardRefusal;
-import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.channel.ChannelReceiver;
 import io.sagaledger.replica.channel.ChannelSender;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.worker.ReplicaView;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -22,16 +21,22 @@ public record OwnerPorts(
         ShardStore store,
         ChannelSender sender,
         ChannelReceiver receiver,
-        BiConsumer<ForwardedWrite, ForwardRefusal> refusals) {
+        RefusalSender refusals) {
+    /** See {@link WriteForwarder#sendRefusal}. */
+    @FunctionalInterface
+    public interface RefusalSender {
+        void sendRefusal(int originNode, long requestId, ForwardRefusal refusal);
+    }
+
     ReplicatedStateMachine getMachine() {
         return state.get().getMachine();
     }
 
     void refuseWrite(ForwardedWrite forwarded, ForwardRefusal refusal) {
-        refusals.accept(forwarded, refusal);
+        refusals.sendRefusal(forwarded.originNode, forwarded.requestId, refusal);
     }
 
     boolean hasCapacity(ForwardedWrite forwarded, int unappliedCount) {
-        return getMachine().checkCapacity(forwarded.principal(), forwarded.write(), unappliedCount) == null;
+        return getMachine().checkCapacity(forwarded.row.getPrincipal(), forwarded.getWrite(), unappliedCount) == null;
     }
 }

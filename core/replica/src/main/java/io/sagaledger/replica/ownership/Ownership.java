@@ -5,12 +5,12 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
-import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,12 +92,12 @@ public final class Ownership {
         return owner == null ? Long.MAX_VALUE : owner.flushDecisions();
     }
 
-    /** Admits a write only in the epoch that it names. */
-    public void admitWrite(ForwardedWrite forwarded) {
-        if (owner != null && owner.getEpoch() == forwarded.epoch() && owner.hasLease()) {
-            owner.receiveWrite(forwarded);
+    /** Admits a write only in the {@code epoch} that it names. */
+    public void admitWrite(int originNode, long requestId, long epoch, RequestRow write) {
+        if (owner != null && owner.getEpoch() == epoch && owner.hasLease()) {
+            owner.receiveWrite(originNode, requestId, write);
         } else {
-            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+            ports.refusals().sendRefusal(originNode, requestId, ForwardRefusal.UNAVAILABLE);
         }
     }
 

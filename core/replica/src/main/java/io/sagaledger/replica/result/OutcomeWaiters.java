@@ -1,26 +1,36 @@
 package io.sagaledger.replica.result;
 
+import io.sagaledger.codec.RecordTable;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.IdMap;
-import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Delays the reply to a request whose result is {@link ApplyResult.Pending} until a notification resolves it. */
+/** Delays the reply to a request whose result is {@link ApplyResult.Pending} or {@link ApplyResult.AwaitingState} until a notification resolves it. */
 public final class OutcomeWaiters {
     /** Exceeds the longest timeout that a request may have plus the 30 s within which it then finishes. */
     private static final long WAIT_TIMEOUT_NANOS = 56_000_000_000L;
 
-    private static final int KEY_FILTER_BITS = 1 << 16;
+    private static final int ALL_STATES = -1;
+
+    private static final RowLayout STATE = new RowLayout();
+    private static final int SINK = STATE.addColumn();
+    private static final int CALL_ID = STATE.addColumn();
+    private static final int STATE_MASK = STATE.addColumn();
+    private static final int IS_WRITE = STATE.addColumn();
+    private static final int DEADLINE_NANOS = STATE.addColumn();
+
     private static final Reply READ_TIMED_OUT =
             Reply.createRefusal(Refusal.Kind.OUTCOME_UNKNOWN, "The read has no result yet. Repeat it to keep waiting.");
     private static final Reply WRITE_TIMED_OUT = Reply.createRefusal(
@@ -30,112 +40,139 @@ public final class OutcomeWaiters {
     /** A list of the waiters of one key, from the newest. */
     private record Waiter(
             ApplyResult.Pending pending,
+            int stateMask,
             boolean isWrite,
             Consumer<Reply> callback,
             long deadlineNanos,
-            @Nullable Waiter next) {}
+            @Nullable Waiter next) {
+        Waiter withNext(@Nullable Waiter newNext) {
+            return new Waiter(pending, stateMask, isWrite, callback, deadlineNanos, newNext);
+        }
+    }
 
-    private record Notification(long waitKey, MachineResponse change) {}
+    private record Notification(long waitKey, int stateMask, MachineResponse change) {}
 
     private final HostContext context;
+    private final ReplyDispatcher replies;
+
+    /** By key, the first request that awaits a state. Any further one is in {@link #waitersByKey}. */
+    private final RecordTable stateWaiters = new RecordTable(STATE.getColumnCount(), 0);
+
     private final IdMap<Waiter> waitersByKey = new IdMap<>();
-    /** Has the bit of every key with a waiter, and of some others. Four of five sagas have none, which a few cache lines then show. */
-    private final long[] keyFilter = new long[KEY_FILTER_BITS / Long.SIZE];
 
     private List<Notification> notifications = new ArrayList<>();
 
-    /** Keeps the compiler from eliminating the reads of {@link #prefetchWaiters}. */
-    @SuppressWarnings("unused")
-    private long prefetchSink;
-
-    public OutcomeWaiters(HostContext context) {
+    public OutcomeWaiters(HostContext context, ReplyDispatcher replies) {
+        this.replies = replies;
         this.context = context;
     }
 
-    void addWaiter(ApplyResult.Pending pending, boolean isWrite, Consumer<Reply> callback) {
-        // This waiter has seen a later state than the queued changes.
-        deliverNotifications();
-        addWaiter(pending, isWrite, callback, context.getNowNanos() + WAIT_TIMEOUT_NANOS);
+    void addStateWaiter(ApplyResult.AwaitingState awaiting, boolean isWrite, int sink, long callId) {
+        if (stateWaiters.findSlot(awaiting.waitKey()) != RecordTable.NO_SLOT) {
+            addWaiter(
+                    new ApplyResult.Pending(awaiting.waitKey(), change -> change),
+                    awaiting.stateMask(),
+                    isWrite,
+                    replies.createCallback(sink, callId));
+            return;
+        }
+        int slot = stateWaiters.addId(awaiting.waitKey());
+        stateWaiters.set(slot, SINK, sink);
+        stateWaiters.set(slot, CALL_ID, callId);
+        stateWaiters.set(slot, STATE_MASK, awaiting.stateMask());
+        stateWaiters.set(slot, IS_WRITE, isWrite ? 1 : 0);
+        stateWaiters.set(slot, DEADLINE_NANOS, context.getNowNanos() + WAIT_TIMEOUT_NANOS);
     }
 
-    private void addWaiter(ApplyResult.Pending pending, boolean isWrite, Consumer<Reply> callback, long deadlineNanos) {
-        long waitKey = pending.waitKey();
-        addToFilter(waitKey);
-        waitersByKey.add(waitKey, new Waiter(pending, isWrite, callback, deadlineNanos, waitersByKey.remove(waitKey)));
+    void addWaiter(ApplyResult.Pending pending, boolean isWrite, Consumer<Reply> callback) {
+        addWaiter(pending, ALL_STATES, isWrite, callback);
+    }
+
+    private void addWaiter(ApplyResult.Pending pending, int stateMask, boolean isWrite, Consumer<Reply> callback) {
+        // This waiter has seen a later state than the queued changes.
+        deliverNotifications();
+        addWaiter(new Waiter(pending, stateMask, isWrite, callback, context.getNowNanos() + WAIT_TIMEOUT_NANOS, null));
+    }
+
+    private void addWaiter(Waiter waiter) {
+        long waitKey = waiter.pending().waitKey();
+        waitersByKey.add(waitKey, waiter.withNext(waitersByKey.remove(waitKey)));
     }
 
     /** Queues a change. Call {@link #deliverNotifications} at the end of its log entry. */
     public void addNotification(Effect.NotifyWaiter notification) {
-        long waitKey = notification.waitKey();
-        if ((keyFilter[getFilterIndex(waitKey)] & (1L << (int) waitKey)) != 0 && waitersByKey.containsKey(waitKey)) {
-            notifications.add(new Notification(waitKey, notification.response().get()));
+        if (waitersByKey.containsKey(notification.waitKey())) {
+            notifications.add(new Notification(
+                    notification.waitKey(), ALL_STATES, notification.response().get()));
+        }
+    }
+
+    /** Like {@link #addNotification}. */
+    public void onStateChange(Effect.StateChange change) {
+        long waitKey = change.getWaitKey();
+        int stateBit = 1 << change.getStateCode();
+        int slot = stateWaiters.findSlot(waitKey);
+        if (slot != RecordTable.NO_SLOT && (stateWaiters.get(slot, STATE_MASK) & stateBit) != 0) {
+            replies.queueRow(stateWaiters.getInt(slot, SINK), stateWaiters.get(slot, CALL_ID), change);
+            stateWaiters.removeSlot(slot);
+        }
+        if (waitersByKey.containsKey(waitKey)) {
+            var response = new ResponseRow();
+            change.writeResponse(response);
+            notifications.add(
+                    new Notification(waitKey, stateBit, context.getProtocol().decodeResponse(response)));
         }
     }
 
     public void deliverNotifications() {
+        replies.sendQueuedRows();
         if (notifications.isEmpty()) {
             return;
         }
         List<Notification> batch = notifications;
         notifications = new ArrayList<>(batch.size());
-        prefetchWaiters(batch);
-        for (Notification notification : batch) {
-            notifyWaiters(notification.waitKey(), notification.change());
-        }
+        batch.forEach(this::notifyWaiters);
     }
 
-    /** A waiter and its callback have left the cache. In these short loops their misses overlap. */
-    private void prefetchWaiters(List<Notification> batch) {
-        @Nullable Waiter[] waiters = new Waiter[batch.size()];
-        for (int index = 0; index < waiters.length; index++) {
-            waiters[index] = waitersByKey.get(batch.get(index).waitKey());
-        }
-        long sum = 0;
-        for (Waiter waiter : waiters) {
-            sum += waiter == null
-                    ? 0
-                    : Prefetch.readObject(waiter.callback())
-                            + Prefetch.readObject(waiter.pending().resolver());
-        }
-        prefetchSink = sum;
-    }
-
-    private void notifyWaiters(long waitKey, MachineResponse change) {
-        for (Waiter waiter = waitersByKey.remove(waitKey); waiter != null; waiter = waiter.next()) {
-            MachineResponse response = waiter.pending().resolver().apply(change);
+    private void notifyWaiters(Notification notification) {
+        for (Waiter waiter = waitersByKey.remove(notification.waitKey()); waiter != null; waiter = waiter.next()) {
+            MachineResponse response = (waiter.stateMask() & notification.stateMask()) == 0
+                    ? null
+                    : waiter.pending().resolver().apply(notification.change());
             if (response == null) {
-                addWaiter(waiter.pending(), waiter.isWrite(), waiter.callback(), waiter.deadlineNanos());
+                addWaiter(waiter);
             } else {
                 waiter.callback().accept(new Reply.Executed(response));
             }
         }
     }
 
-    private void addToFilter(long waitKey) {
-        keyFilter[getFilterIndex(waitKey)] |= 1L << (int) waitKey;
-    }
-
-    private static int getFilterIndex(long waitKey) {
-        return ((int) waitKey & (KEY_FILTER_BITS - 1)) / Long.SIZE;
-    }
-
     public void expireWaiters() {
-        Arrays.fill(keyFilter, 0);
-        waitersByKey.forEachId(this::addToFilter);
-        failWaiters(context.getNowNanos(), waiter -> waiter.isWrite() ? WRITE_TIMED_OUT : READ_TIMED_OUT);
+
+        failWaiters(context.getNowNanos(), isWrite -> isWrite ? WRITE_TIMED_OUT : READ_TIMED_OUT);
     }
 
     public void interruptAll() {
         failWaiters(Long.MAX_VALUE, _ -> Reply.Failed.INTERRUPTED);
     }
 
-    private void failWaiters(long maxDeadlineNanos, Function<Waiter, Reply> replyFactory) {
+    private void failWaiters(long maxDeadlineNanos, Function<Boolean, Reply> replyFactory) {
+        List<Runnable> failures = new ArrayList<>();
+        for (long waitKey : stateWaiters.listIds(slot -> stateWaiters.get(slot, DEADLINE_NANOS) <= maxDeadlineNanos)) {
+            int slot = stateWaiters.findSlot(waitKey);
+            int sink = stateWaiters.getInt(slot, SINK);
+            long callId = stateWaiters.get(slot, CALL_ID);
+            Reply reply = replyFactory.apply(stateWaiters.get(slot, IS_WRITE) != 0);
+            stateWaiters.removeSlot(slot);
+            failures.add(() -> replies.sendReply(sink, callId, reply));
+        }
+        failures.forEach(Runnable::run);
         for (Waiter first : waitersByKey.removeIf(waiter -> findFirstDeadlineNanos(waiter) <= maxDeadlineNanos)) {
             for (Waiter waiter = first; waiter != null; waiter = waiter.next()) {
                 if (waiter.deadlineNanos() <= maxDeadlineNanos) {
-                    waiter.callback().accept(replyFactory.apply(waiter));
+                    waiter.callback().accept(replyFactory.apply(waiter.isWrite()));
                 } else {
-                    addWaiter(waiter.pending(), waiter.isWrite(), waiter.callback(), waiter.deadlineNanos());
+                    addWaiter(waiter);
                 }
             }
         }

@@ -1,29 +1,38 @@
 package io.sagaledger.replica.result;
 
+import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.replica.log.EntryApplier;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Holds confirmed reads until the replica has applied every write that was acknowledged before they arrived. */
 public final class ReadBarrierQueue {
     private static final long BARRIER_TIMEOUT_NANOS = 5_000_000_000L;
 
-    /** Up to {@link EntryApplier#PREFETCH_BATCH_SIZE} reads that wait for the same barrier. */
+    /** Executes the reads whose barrier has passed. */
+    public interface ReadExecutor {
+        /** Replies to an address of the {@link ReplyDispatcher}. */
+        void executeConfirmedRead(Principal principal, MachineRequest read, int sink, long callId);
+    }
+
+    private record Task(Runnable read, Consumer<Reply> callback) {}
+
+    /** The reads that wait for the same barrier. */
     private static final class Batch {
         final long token;
         final long deadlineNanos;
-        final List<MachineRequest> requests = new ArrayList<>();
-        final List<Runnable> reads = new ArrayList<>();
-        final List<Consumer<Reply>> callbacks = new ArrayList<>();
+        final List<Task> tasks = new ArrayList<>();
+        int rowCount;
 
         Batch(long token, long deadlineNanos) {
             this.token = token;
@@ -34,15 +43,19 @@ public final class ReadBarrierQueue {
     private final HostContext context;
     private final int shard;
     private final Supplier<ReplicatedStateMachine> machine;
+    private final ReplyDispatcher replies;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+    /** For each row of the batches, in order: its sink, its call id and the request. */
+    private final RecordQueue rows = new RecordQueue();
+
+    private final RequestRow workingRow = new RequestRow();
     /** The token of the next barrier request, or 0 if no read needs one. */
     private long unrequestedToken;
 
-    /** Keeps the compiler from eliminating the prefetches. */
-    @SuppressWarnings("unused")
-    private long prefetchSink;
-
-    public ReadBarrierQueue(HostContext context, int shard, Supplier<ReplicatedStateMachine> machine) {
+    public ReadBarrierQueue(
+            HostContext context, int shard, Supplier<ReplicatedStateMachine> machine, ReplyDispatcher replies) {
+        this.replies = replies;
         this.context = context;
         this.shard = shard;
         this.machine = machine;
@@ -50,26 +63,27 @@ public final class ReadBarrierQueue {
 
     /** Runs {@code read} after a barrier, or fails {@code callback}. */
     public void add(Runnable read, Consumer<Reply> callback) {
-        add(null, read, callback);
+        getOpenBatch().tasks.add(new Task(read, callback));
     }
 
-    /** Also prefetches the rows of {@code request}. */
-    public void add(@Nullable MachineRequest request, Runnable read, Consumer<Reply> callback) {
+    /** Passes {@code read} to the {@link ReadExecutor} after a barrier, or fails its address. */
+    public void addRow(RequestRow read, int sink, long callId) {
+        getOpenBatch().rowCount++;
+        rows.addValue(sink);
+        rows.addValue(callId);
+        rows.addRecord(read);
+    }
+
+    private Batch getOpenBatch() {
         if (unrequestedToken == 0) {
             unrequestedToken = context.createBarrierToken();
         }
         Batch batch = batches.peekLast();
-        if (batch == null
-                || batch.token != unrequestedToken
-                || batch.reads.size() == EntryApplier.PREFETCH_BATCH_SIZE) {
+        if (batch == null || batch.token != unrequestedToken) {
             batch = new Batch(unrequestedToken, context.getNowNanos() + BARRIER_TIMEOUT_NANOS);
             batches.add(batch);
         }
-        if (request != null) {
-            batch.requests.add(request);
-        }
-        batch.reads.add(read);
-        batch.callbacks.add(callback);
+        return batch;
     }
 
     public void flushReads() {
@@ -79,24 +93,46 @@ public final class ReadBarrierQueue {
         }
     }
 
-    public void onBarrier(long token) {
+    public void onBarrier(long token, ReadExecutor executor) {
         while (!batches.isEmpty() && batches.element().token <= token) {
-            runBatch(batches.remove());
+            Batch batch = batches.remove();
+            for (int remaining = batch.rowCount; remaining > 0; remaining -= EntryApplier.PREFETCH_BATCH_SIZE) {
+                executeRows(Math.min(remaining, EntryApplier.PREFETCH_BATCH_SIZE), executor);
+            }
+            batch.tasks.forEach(task -> task.read().run());
         }
     }
 
-    private void runBatch(Batch batch) {
-        prefetchSink = Prefetch.readObjects(batch.reads)
-                + Prefetch.readObjects(batch.requests)
-                + Prefetch.readObjects(batch.callbacks);
-        machine.get().prefetchCommands(batch.requests, List.of());
-        batch.reads.forEach(Runnable::run);
+    /** Decodes all rows first, so that the cache misses of their accounts overlap. */
+    private void executeRows(int rowCount, ReadExecutor executor) {
+        List<MachineRequest> reads = new ArrayList<>(rowCount);
+        var principals = new Principal[rowCount];
+        var sinks = new int[rowCount];
+        var callIds = new long[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            sinks[index] = (int) rows.removeValue();
+            callIds[index] = rows.removeValue();
+            rows.removeRecord(workingRow);
+            principals[index] = workingRow.getPrincipal();
+            reads.add(workingRow.decodeRequest(context.getProtocol().getRequestFormat()));
+        }
+        machine.get().prefetchCommands(reads, List.of());
+        for (int index = 0; index < rowCount; index++) {
+            executor.executeConfirmedRead(principals[index], reads.get(index), sinks[index], callIds[index]);
+        }
     }
 
     /** Fails the reads whose deadline is not after {@code timeNanos}. */
     public void expireReads(long timeNanos) {
         while (!batches.isEmpty() && batches.element().deadlineNanos <= timeNanos) {
-            batches.remove().callbacks.forEach(callback -> callback.accept(Reply.Failed.NOT_SERVING));
+            Batch batch = batches.remove();
+            for (int index = 0; index < batch.rowCount; index++) {
+                int sink = (int) rows.removeValue();
+                long callId = rows.removeValue();
+                rows.removeRecord(workingRow);
+                replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
+            }
+            batch.tasks.forEach(task -> task.callback().accept(Reply.Failed.NOT_SERVING));
         }
     }
 }

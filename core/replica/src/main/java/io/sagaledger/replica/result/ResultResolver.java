@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,15 +18,43 @@ import java.util.function.Supplier;
 public final class ResultResolver {
     private final ShardStore store;
     private final OutcomeWaiters waiters;
+    private final ReplyDispatcher replies;
     private final Supplier<ReconciledGenerations> generations;
     private final IdMap<Consumer<Reply>> openReads = new IdMap<>();
     private final BulkReadQueue bulkReads = new BulkReadQueue();
     private long lastReadId;
 
-    public ResultResolver(ShardStore store, OutcomeWaiters waiters, Supplier<ReconciledGenerations> generations) {
+    public ResultResolver(
+            ShardStore store,
+            OutcomeWaiters waiters,
+            ReplyDispatcher replies,
+            Supplier<ReconciledGenerations> generations) {
+        this.replies = replies;
         this.generations = generations;
         this.store = store;
         this.waiters = waiters;
+    }
+
+    /** Returns whether {@code result} is or awaits a row, which needs no callback. */
+    public static boolean yieldsRow(ApplyResult result) {
+        return result instanceof ApplyResult.ReadyRow || result instanceof ApplyResult.AwaitingState;
+    }
+
+    /** Replies to an address of the {@link ReplyDispatcher} with a result that {@link #yieldsRow}. */
+    public void resolveRow(ApplyResult result, boolean isWrite, int sink, long callId) {
+        if (result instanceof ApplyResult.ReadyRow ready) {
+            replies.sendRow(sink, callId, ready.response());
+        } else {
+            waiters.addStateWaiter((ApplyResult.AwaitingState) result, isWrite, sink, callId);
+        }
+    }
+
+    public void resolveReadResult(int participantId, ApplyResult result, int sink, long callId) {
+        if (yieldsRow(result)) {
+            resolveRow(result, false, sink, callId);
+        } else {
+            resolveReadResult(participantId, result, replies.createCallback(sink, callId));
+        }
     }
 
     public void resolveReadResult(int participantId, ApplyResult result, Consumer<Reply> callback) {
@@ -49,6 +78,8 @@ public final class ResultResolver {
             Consumer<ApplyResult.Resubmit> onResubmit) {
         switch (result) {
             case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
+            case ApplyResult.ReadyRow _, ApplyResult.AwaitingState _ ->
+                resolveRow(result, isWrite, ReplyDispatcher.CALLBACK_SINK, replies.addCallback(callback));
             case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
             case ApplyResult.GenerationRead pending ->

@@ -1,11 +1,15 @@
 package io.sagaledger.replica.routing;
 
+import io.sagaledger.replica.machine.RequestRow;
 import java.util.function.Consumer;
 
 /** The replicas on the worker of a {@link Router}. */
 public interface LocalReplicas {
     /** Executes {@code call}, or fails it if the worker has no serving replica of {@code shard}. */
     void executeCall(int shard, Call call, Consumer<Reply> callback);
+
+    /** Like {@link #executeCall}, but replies to an address of the {@link ReplyDispatcher}. */
+    void executeRequest(RequestRow request, int sink, long callId);
 
     /** Returns false if this node knows that it is cut off from the majority. */
     boolean hasQuorum();

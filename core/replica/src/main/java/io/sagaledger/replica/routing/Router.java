@@ -2,25 +2,25 @@ package io.sagaledger.replica.routing;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.worker.IdMap;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
-import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends calls to the nearest serving replica and fails over to the next. It alone decides between {@code NO_QUORUM}, which promises
@@ -46,23 +46,24 @@ public final class Router {
     /** By shard and site, the time until which a replica that refused a call is skipped. */
     private final long[][] backoffUntilNanos;
 
-    private final Map<PeerLink, RemoteCalls> remoteCalls = new LinkedHashMap<>();
+    private final List<ClientSink> clients = new ArrayList<>();
+    private final OpenCalls localCalls;
+    private final int localSink;
+
+    /** By {@link PeerLink#getIndex}. */
+    private final List<@Nullable RemoteCalls> remoteCalls = new ArrayList<>();
+
     private final ArrayDeque<RoutedCall> retries = new ArrayDeque<>();
     /** Until when calls wait for a lost quorum. It is {@link Long#MAX_VALUE} with a quorum, and has passed before the first one. */
     private long quorumDeadlineNanos = Long.MIN_VALUE;
 
-    /** The replies of the frame that is being read, and their callbacks. */
-    private List<Reply> replies = new ArrayList<>();
+    private final ResponseRow receivedRow = new ResponseRow();
 
-    private List<Consumer<Reply>> replyCallbacks = new ArrayList<>();
-
-    /** Keeps the compiler from eliminating the prefetches. */
-    @SuppressWarnings("unused")
-    private long prefetchSink;
-
-    public Router(HostContext context, LocalReplicas replicas) {
+    public Router(HostContext context, LocalReplicas replicas, ReplyDispatcher replies) {
         this.context = context;
         this.replicas = replicas;
+        localCalls = createOpenCalls(context.getSite());
+        localSink = replies.addSink(localCalls);
         sitesByDistance = IntStream.range(0, NodeIds.SITE_COUNT)
                 .boxed()
                 .sorted(Comparator.comparingInt(site -> Math.abs(site - context.getSite())))
@@ -74,6 +75,55 @@ public final class Router {
         }
     }
 
+    /** Returns the number under which {@link #routeRequest} knows {@code client}. */
+    public int addClient(ClientSink client) {
+        clients.add(client);
+        return clients.size() - 1;
+    }
+
+    public ClientSink getClient(int client) {
+        return clients.get(client);
+    }
+
+    /** Like {@link #callShard}, but answers {@code requestId} of {@code client}. The request becomes an object only if its first attempt yields no row. */
+    public void routeRequest(RequestRow request, int client, long requestId) {
+        int shard = request.getShard();
+        boolean isLocalRead = !request.isConfirmed();
+        int site = checkQuorum() || isLocalRead ? selectSite(shard, isLocalRead, 0, Long.MAX_VALUE) : NodeIds.NONE;
+        if (site == NodeIds.NONE) {
+            dispatchCall(createRoutedCall(request, clients.get(client), requestId));
+            return;
+        }
+        int node = context.getTopology().getNode(shard, site);
+        if (isLocal(node, shard)) {
+            replicas.executeRequest(request, localSink, localCalls.addRequest(request, client, requestId));
+            return;
+        }
+        PeerLink link = context.getLinkToReplica(node, shard);
+        if (!checkLink(link, request.isWrite())) {
+            continueRequest(site, request, clients.get(client), requestId, Reply.Failed.NOT_SERVING);
+            return;
+        }
+        ByteWriter message = link.beginMessage(MessageType.REQUEST_ROW, shard);
+        message.writeLong(getOpenCalls(link).addRequest(request, client, requestId));
+        request.writeTo(message);
+    }
+
+    private void continueRequest(int site, RequestRow request, ClientSink client, long requestId, Reply firstReply) {
+        RoutedCall routed = createRoutedCall(request, client, requestId);
+        routed.recordAttempt(site);
+        routed.accept(firstReply);
+    }
+
+    private RoutedCall createRoutedCall(RequestRow row, ClientSink client, long requestId) {
+        MachineProtocol protocol = context.getProtocol();
+        MachineRequest request = row.decodeRequest(protocol.getRequestFormat());
+        return new RoutedCall(
+                row.getShard(),
+                new Call.Execute(row.getPrincipal(), request),
+                reply -> client.sendResponse(requestId, request, reply.toResponse(protocol)));
+    }
+
     /** Calls any replica of {@code shard}. {@code callback} never gets {@link Reply.Failed}. */
     public void callShard(int shard, Call call, Consumer<Reply> callback) {
         dispatchCall(new RoutedCall(shard, call, callback));
@@ -81,23 +131,32 @@ public final class Router {
 
     /** Calls the replica on {@code node}, without failover. */
     public void callNode(int node, int shard, Call call, Consumer<Reply> callback) {
-        HostConfig config = context.getConfig();
-        if (node == config.node() && context.getTopology().getWorker(shard) == config.worker()) {
+        if (isLocal(node, shard)) {
             replicas.executeCall(shard, call, callback);
             return;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!link.isTimely() || link.isBacklogged() || (call.isWrite() && mayBeCutOffFrom(link))) {
-            link.pingIfDue();
+        if (!checkLink(link, call.isWrite())) {
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
-        RemoteCalls calls = remoteCalls.computeIfAbsent(link, key -> new RemoteCalls(key, context.createIdOrigin()));
-        long callId = ++calls.lastCallId;
-        calls.callbacks.add(callId, callback);
         ByteWriter message = link.beginMessage(MessageType.CALL, shard);
-        message.writeLong(callId);
+        message.writeLong(getOpenCalls(link).addCallback(callback));
         call.writeTo(message);
+    }
+
+    private boolean isLocal(int node, int shard) {
+        HostConfig config = context.getConfig();
+        return node == config.node() && context.getTopology().getWorker(shard) == config.worker();
+    }
+
+    /** Returns whether a call may use {@code link}, and otherwise probes it. */
+    private boolean checkLink(PeerLink link, boolean isWrite) {
+        if (!link.isTimely() || link.isBacklogged() || (isWrite && mayBeCutOffFrom(link))) {
+            link.pingIfDue();
+            return false;
+        }
+        return true;
     }
 
     /** A write that is sent over a cut link has an unknown outcome. A worker without a serving replica cannot rule out that its site is cut off. */
@@ -107,56 +166,47 @@ public final class Router {
                 && !replicas.hasServingReplica();
     }
 
-    public void onCall(PeerLink link, int shard, ByteReader message) {
-        long callId = message.readLong();
-        Consumer<Reply> sender = reply -> {
-            ByteWriter writer = link.beginMessage(MessageType.REPLY, shard);
-            writer.writeLong(callId);
-            reply.writeTo(writer);
-        };
-        Call call;
-        try {
-            call = Call.readFrom(message, context.getProtocol());
-        } catch (MalformedDataException exception) {
-            sender.accept(Reply.createRefusal(
-                    Refusal.Kind.CONFLICT,
-                    "A replica of shard=%d cannot decode the request, and may run an older release: %s."
-                            .formatted(shard, exception.getMessage())));
-            return;
+    private OpenCalls getOpenCalls(PeerLink link) {
+        while (remoteCalls.size() <= link.getIndex()) {
+            remoteCalls.add(null);
         }
-        replicas.executeCall(shard, call, sender);
+        RemoteCalls remote = remoteCalls.get(link.getIndex());
+        if (remote == null) {
+            remote = new RemoteCalls(link, createOpenCalls(NodeIds.getSite(link.getNode())));
+            remoteCalls.set(link.getIndex(), remote);
+        }
+        return remote.calls;
     }
 
-    /** Queues a reply for {@link #deliverReplies}. */
+    private OpenCalls createOpenCalls(int site) {
+        return new OpenCalls(
+                context.getProtocol(),
+                clients,
+                (request, client, requestId, reply) -> continueRequest(site, request, client, requestId, reply),
+                context.createIdOrigin());
+    }
+
+    /** Reads a {@link MessageType#REPLY}. */
     public void onReply(PeerLink link, ByteReader message) {
-        long callId = message.readLong();
-        Reply reply = Reply.readFrom(message, context.getProtocol());
-        RemoteCalls calls = remoteCalls.get(link);
-        Consumer<Reply> callback = calls == null ? null : calls.callbacks.remove(callId);
-        if (callback != null) {
-            replies.add(reply);
-            replyCallbacks.add(callback);
-        }
+        getOpenCalls(link).sendReply(message.readLong(), Reply.readFrom(message, context.getProtocol()));
     }
 
-    /** Runs the callbacks of the queued replies together, so that their cache misses overlap. */
-    public void deliverReplies() {
-        if (replies.isEmpty()) {
-            return;
-        }
-        List<Reply> batch = replies;
-        List<Consumer<Reply>> callbacks = replyCallbacks;
-        replies = new ArrayList<>(batch.size());
-        replyCallbacks = new ArrayList<>(batch.size());
-        prefetchSink = Prefetch.readObjects(callbacks);
-        for (int index = 0; index < batch.size(); index++) {
-            callbacks.get(index).accept(batch.get(index));
-        }
+    /** Reads a {@link MessageType#RESPONSE_ROW}. */
+    public void onResponseRow(PeerLink link, ByteReader message) {
+        long callId = message.readLong();
+        receivedRow.readFrom(message);
+        getOpenCalls(link).sendRow(callId, receivedRow);
     }
 
     public void onTick() {
         checkQuorum();
-        List.copyOf(remoteCalls.values()).forEach(RemoteCalls::checkLink);
+        // A failover can add a link.
+        for (int index = 0; index < remoteCalls.size(); index++) {
+            RemoteCalls remote = remoteCalls.get(index);
+            if (remote != null) {
+                remote.detectInterruption();
+            }
+        }
         for (int remaining = retries.size(); remaining > 0; remaining--) {
             dispatchCall(retries.remove());
         }
@@ -180,10 +230,10 @@ public final class Router {
             }
             return;
         }
-        int site = selectSite(routed);
+        int site =
+                selectSite(routed.shard, routed.call.isLocalRead(), routed.triedSiteMask, routed.maxBackoffUntilNanos);
         if (site != NodeIds.NONE) {
-            routed.site = site;
-            routed.triedSiteMask |= 1 << site;
+            routed.recordAttempt(site);
             callNode(context.getTopology().getNode(routed.shard, site), routed.shard, routed.call, routed);
             return;
         }
@@ -199,13 +249,12 @@ public final class Router {
     }
 
     /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Degraded nodes come last. */
-    private int selectSite(RoutedCall routed) {
+    private int selectSite(int shard, boolean isLocalRead, int triedSiteMask, long maxBackoffUntilNanos) {
         int degradedSite = NodeIds.NONE;
         for (int site : sitesByDistance) {
-            if ((routed.triedSiteMask & (1 << site)) == 0
-                    && context.getNowNanos()
-                            >= Math.min(backoffUntilNanos[routed.shard][site], routed.maxBackoffUntilNanos)) {
-                if (!shouldAvoidSite(routed, site)) {
+            if ((triedSiteMask & (1 << site)) == 0
+                    && context.getNowNanos() >= Math.min(backoffUntilNanos[shard][site], maxBackoffUntilNanos)) {
+                if (isLocalRead || !shouldAvoidSite(shard, site)) {
                     return site;
                 }
                 degradedSite = degradedSite == NodeIds.NONE ? site : degradedSite;
@@ -215,11 +264,10 @@ public final class Router {
     }
 
     /** If this node is degraded too, the cause is probably the links to the other sites. */
-    private boolean shouldAvoidSite(RoutedCall routed, int site) {
-        int node = context.getTopology().getNode(routed.shard, site);
+    private boolean shouldAvoidSite(int shard, int site) {
+        int node = context.getTopology().getNode(shard, site);
         return node != context.getConfig().node()
-                && context.getLinkToReplica(node, routed.shard).isPeerDegraded()
-                && !routed.call.isLocalRead()
+                && context.getLinkToReplica(node, shard).isPeerDegraded()
                 && !replicas.isDegraded();
     }
 
@@ -258,6 +306,11 @@ public final class Router {
             }
         }
 
+        void recordAttempt(int calledSite) {
+            site = calledSite;
+            triedSiteMask |= 1 << calledSite;
+        }
+
         void failOver(Reply.Failed failed) {
             startFailoverTimeout();
             backoffUntilNanos[shard][site] = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
@@ -286,22 +339,20 @@ public final class Router {
     /** The unanswered calls on one link. */
     private static final class RemoteCalls {
         final PeerLink link;
-        final IdMap<Consumer<Reply>> callbacks = new IdMap<>();
+        final OpenCalls calls;
         int interruptionCount;
 
-        long lastCallId;
-
-        RemoteCalls(PeerLink link, long idOrigin) {
-            this.lastCallId = idOrigin;
+        RemoteCalls(PeerLink link, OpenCalls calls) {
             this.link = link;
-            this.interruptionCount = link.getInterruptionCount();
+            this.calls = calls;
+            interruptionCount = link.getInterruptionCount();
         }
 
-        void checkLink() {
+        void detectInterruption() {
             if (interruptionCount != link.getInterruptionCount() || !link.isTimely()) {
                 interruptionCount = link.getInterruptionCount();
-                callbacks.removeIf(_ -> true).forEach(callback -> callback.accept(Reply.Failed.INTERRUPTED));
-            } else if (!callbacks.isEmpty()) {
+                calls.interruptCalls();
+            } else if (!calls.isEmpty()) {
                 link.pingIfDue();
             }
         }

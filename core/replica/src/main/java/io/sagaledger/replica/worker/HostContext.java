@@ -106,7 +106,7 @@ public final class HostContext {
         }
         PeerLink link = linksByAddress[address];
         if (link == null) {
-            link = new PeerLink(this, node, worker);
+            link = new PeerLink(this, links.size(), node, worker);
             linksByAddress[address] = link;
             links.add(link);
         }

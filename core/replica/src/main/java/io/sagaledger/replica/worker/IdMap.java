@@ -72,7 +72,7 @@ public final class IdMap<V> {
     }
 
     /** Visits the ids in an unspecified order. */
-    public void forEachId(LongConsumer action) {
+    private void forEachId(LongConsumer action) {
         for (var cursor : chunks) {
             for (int mask = cursor.value.occupiedMask; mask != 0; mask &= mask - 1) {
                 action.accept((cursor.key << CHUNK_SHIFT) + Integer.numberOfTrailingZeros(mask));

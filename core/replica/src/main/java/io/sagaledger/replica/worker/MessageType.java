@@ -11,6 +11,10 @@ public enum MessageType implements Coded {
     /** From a router to a replica. */
     CALL(3),
     REPLY(4),
+    /** Like {@link #CALL}, for the first attempt of a frequent request. */
+    REQUEST_ROW(32),
+    /** Like {@link #REPLY}, for a frequent response. */
+    RESPONSE_ROW(33),
     /** A write, from the replica that will answer it to the owner. */
     FORWARD(5),
     /** The owner did not append a forwarded write. */

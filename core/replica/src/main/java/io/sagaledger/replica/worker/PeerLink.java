@@ -18,6 +18,7 @@ public final class PeerLink {
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
+    private final int index;
     private final int node;
     private final int worker;
     private final ByteWriter frame = new ByteWriter(1024);
@@ -53,10 +54,16 @@ public final class PeerLink {
     private boolean peerDegraded;
     private boolean reportedDegraded;
 
-    PeerLink(HostContext context, int node, int worker) {
+    PeerLink(HostContext context, int index, int node, int worker) {
+        this.index = index;
         this.context = context;
         this.node = node;
         this.worker = worker;
+    }
+
+    /** Returns the number of links that the worker had before this one. */
+    public int getIndex() {
+        return index;
     }
 
     public int getNode() {

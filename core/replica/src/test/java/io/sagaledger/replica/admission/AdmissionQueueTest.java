@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.replica.TestRequest;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,18 +12,18 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private static final long SECOND = 1_000_000_000L;
 
-    private final AdmissionQueue queue = new AdmissionQueue();
-    private final List<Reply> replies = new ArrayList<>();
+    private final List<PendingWrite> refused = new ArrayList<>();
+    private final AdmissionQueue queue = new AdmissionQueue(refused::add);
 
     @Test
     void refusesOnArrivalAfterLongWaitAndKeepsTheQueuedWrites() {
         addWrite(0);
         addWrite(2 * SECOND);
-        assertThat(replies).isEmpty();
+        assertThat(refused).isEmpty();
 
         addWrite(3 * SECOND);
 
-        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED);
+        assertThat(refused).extracting(write -> write.timerStartNanos).containsExactly(3 * SECOND);
         assertThat(queue.size()).isEqualTo(2);
     }
 
@@ -50,7 +49,7 @@ class AdmissionQueueTest {
 
         queue.expireWrites(11 * SECOND);
 
-        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED);
+        assertThat(refused).extracting(write -> write.timerStartNanos).containsExactly(0L);
         assertThat(queue.admitWrite(11 * SECOND).timerStartNanos).isEqualTo(11 * SECOND);
     }
 
@@ -58,17 +57,17 @@ class AdmissionQueueTest {
     void neitherDelaysNorRefusesAParticipantBehindAnothersBacklog() {
         IntStream.range(0, 100).forEach(_ -> addWrite(0));
         addWrite(3 * SECOND);
-        var light = new PendingWrite(new Principal(7, 1), new TestRequest(1), replies::add, 3 * SECOND);
+        var light = new PendingWrite(new TestRequest(1).toRow(new Principal(7, 1)), 0, 0, 3 * SECOND);
 
         queue.addOrRefuse(light, 3 * SECOND);
 
-        assertThat(replies).hasSize(1);
+        assertThat(refused).hasSize(1);
         assertThat(List.of(queue.admitWrite(3 * SECOND), queue.admitWrite(3 * SECOND)))
                 .contains(light);
     }
 
     private void addWrite(long nowNanos) {
-        queue.addOrRefuse(new PendingWrite(Principal.OPERATOR, new TestRequest(1), replies::add, nowNanos), nowNanos);
+        queue.addOrRefuse(new PendingWrite(new TestRequest(1).toRow(Principal.OPERATOR), 0, 0, nowNanos), nowNanos);
     }
 
     @Test
@@ -104,14 +103,13 @@ class AdmissionQueueTest {
     private int admitWeight(int participantId, int writeCount) {
         return IntStream.range(0, writeCount)
                 .mapToObj(_ -> queue.admitWrite(0))
-                .filter(pending -> pending.principal.participantId() == participantId)
+                .filter(pending -> pending.write.getParticipantId() == participantId)
                 .mapToInt(pending -> pending.write.getWeight())
                 .sum();
     }
 
     private void addWrite(int participantId, int weight) {
         queue.addOrRefuse(
-                new PendingWrite(new Principal(participantId, 1), new TestRequest(1, false, weight), replies::add, 0),
-                0);
+                new PendingWrite(new TestRequest(1, false, weight).toRow(new Principal(participantId, 1)), 0, 0, 0), 0);
     }
 }

@@ -14,6 +14,7 @@ import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.time.Duration;
@@ -28,6 +29,7 @@ class WriteForwarderTest {
     private long nowNanos;
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
+    private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
     private final List<Reply> replies = new ArrayList<>();
 
     @Test
@@ -48,11 +50,17 @@ class WriteForwarderTest {
     /** Submits one write more than the window takes, and another 3 s later. */
     private void exceedWindow(WriteForwarder forwarder) {
         for (int index = 0; index <= HostConfig.DEFAULT_MIN_WRITE_WINDOW; index++) {
-            forwarder.submitWrite(Principal.OPERATOR, new TestRequest(1), replies::add);
+            forwarder.submitWrite(
+                    new TestRequest(1).toRow(Principal.OPERATOR),
+                    ReplyDispatcher.CALLBACK_SINK,
+                    dispatcher.addCallback(replies::add));
         }
         nowNanos += Duration.ofSeconds(3).toNanos();
         context.readClock();
-        forwarder.submitWrite(Principal.OPERATOR, new TestRequest(1), replies::add);
+        forwarder.submitWrite(
+                new TestRequest(1).toRow(Principal.OPERATOR),
+                ReplyDispatcher.CALLBACK_SINK,
+                dispatcher.addCallback(replies::add));
     }
 
     private WriteForwarder createForwarder(Health health, boolean owner) {
@@ -67,8 +75,10 @@ class WriteForwarderTest {
                 context,
                 replica,
                 () -> machine,
-                new ResultResolver(Stubs.createStore(_ -> {}), new OutcomeWaiters(context), () -> _ -> 0),
-                new ReadBarrierQueue(context, 0, () -> machine),
-                _ -> {});
+                new ResultResolver(
+                        Stubs.createStore(_ -> {}), new OutcomeWaiters(context, dispatcher), dispatcher, () -> _ -> 0),
+                new ReadBarrierQueue(context, 0, () -> machine, dispatcher),
+                dispatcher,
+                (_, _, _, _) -> {});
     }
 }

@@ -9,6 +9,7 @@ import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.result.ReadBarrierQueue;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ class BackupSourceTest {
             Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("getShard") ? 0 : null),
             () -> state,
             Stubs.createStore(_ -> {}),
-            new ReadBarrierQueue(context, 0, state::getMachine),
+            new ReadBarrierQueue(context, 0, state::getMachine, new ReplyDispatcher(Stubs.PROTOCOL)),
             null,
             () -> false);
     private final List<String> replies = new ArrayList<>();

@@ -14,6 +14,7 @@ import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CutParticipantTest {
     private long nowNanos;
+    private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
     private final ShardState state =
@@ -34,7 +36,8 @@ class CutParticipantTest {
             context,
             Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("isOwner") ? true : null),
             () -> state,
-            new ResultResolver(Stubs.createStore(_ -> {}), new OutcomeWaiters(context), () -> _ -> 0),
+            new ResultResolver(
+                    Stubs.createStore(_ -> {}), new OutcomeWaiters(context, dispatcher), dispatcher, () -> _ -> 0),
             _ -> {});
     private final List<Reply> replies = new ArrayList<>();
 

@@ -7,7 +7,9 @@ import io.sagaledger.replica.TestResponse;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +22,10 @@ class ResultResolverTest {
     private long nowNanos;
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
-    private final OutcomeWaiters waiters = new OutcomeWaiters(context);
-    private final ResultResolver results = new ResultResolver(Stubs.createStore(_ -> {}), waiters, () -> _ -> 0);
+    private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
+    private final OutcomeWaiters waiters = new OutcomeWaiters(context, dispatcher);
+    private final ResultResolver results =
+            new ResultResolver(Stubs.createStore(_ -> {}), waiters, dispatcher, () -> _ -> 0);
     private final List<Reply> replies = new ArrayList<>();
 
     @Test
@@ -80,6 +84,53 @@ class ResultResolverTest {
 
         assertThat(resubmissions).containsExactly(new ApplyResult.Resubmit(false));
         assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void answersEachStateWaiterOfOneKeyInItsOwnStatesOnceTheEntryEnds() {
+        results.resolveWriteResult(1, new ApplyResult.AwaitingState(WAIT_KEY, 1 << 3), replies::add, _ -> {});
+        results.resolveWriteResult(1, new ApplyResult.AwaitingState(WAIT_KEY, 1 << 2 | 1 << 3), replies::add, _ -> {});
+        results.resolveReadResult(1, awaitValue(4), replies::add);
+
+        List.of(1, 2, 3, 4).forEach(state -> waiters.onStateChange(new StateChange(state)));
+        assertThat(replies).isEmpty();
+        waiters.deliverNotifications();
+
+        assertThat(replies)
+                .containsExactlyInAnyOrder(
+                        new Reply.Executed(new TestResponse(2)),
+                        new Reply.Executed(new TestResponse(3)),
+                        new Reply.Executed(new TestResponse(4)));
+    }
+
+    @Test
+    void timesOutAndInterruptsStateWaiters() {
+        results.resolveWriteResult(1, new ApplyResult.AwaitingState(WAIT_KEY, 1), replies::add, _ -> {});
+        advanceSeconds(30);
+        results.resolveWriteResult(1, new ApplyResult.AwaitingState(WAIT_KEY + 1, 1), replies::add, _ -> {});
+
+        advanceSeconds(30);
+        assertThat(replies).singleElement().asString().contains("OUTCOME_UNKNOWN", "The request is committed");
+
+        waiters.interruptAll();
+        assertThat(replies).hasSize(2).last().isEqualTo(Reply.Failed.INTERRUPTED);
+    }
+
+    private record StateChange(int state) implements Effect.StateChange {
+        @Override
+        public long getWaitKey() {
+            return WAIT_KEY;
+        }
+
+        @Override
+        public int getStateCode() {
+            return state;
+        }
+
+        @Override
+        public void writeResponse(ResponseRow target) {
+            target.copyFrom(new TestResponse(state).toRow());
+        }
     }
 
     private static ApplyResult awaitValue(int minValue) {

@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.TestRequest;
+import io.sagaledger.replica.TestResponse;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
 import java.time.Duration;
@@ -31,9 +34,13 @@ class RouterTest implements LocalReplicas {
     private long nowNanos;
     private boolean quorum = true;
     private int failureCount;
+    private int rowSink;
+    private long rowCallId;
+    private Call lastCall;
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
-    private final Router router = new Router(context, this);
+    private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
+    private final Router router = new Router(context, this, dispatcher);
     private final List<Reply> replies = new ArrayList<>();
     private final List<Consumer<Reply>> openCallbacks = new ArrayList<>();
 
@@ -140,6 +147,64 @@ class RouterTest implements LocalReplicas {
         assertAll(() -> assertThat(reply).isSameAs(problem));
     }
 
+    @Test
+    void passesTheRowOfAFirstAttemptToItsClient() {
+        List<String> answers = routeRow();
+
+        dispatcher.sendRow(rowSink, rowCallId, new TestResponse(5).toRow());
+
+        assertThat(answers).containsExactly("77: row 5");
+    }
+
+    @Test
+    void repeatsAnInterruptedRowWithItsCallerAndIgnoresTheLateAnswer() {
+        List<String> answers = routeRow();
+
+        dispatcher.sendReply(rowSink, rowCallId, Reply.Failed.INTERRUPTED);
+        dispatcher.sendRow(rowSink, rowCallId, new TestResponse(5).toRow());
+        runTicks(500);
+        openCallbacks.removeFirst().accept(new Reply.Executed(new TestResponse(6)));
+
+        assertThat(lastCall).isEqualTo(FAILING_CALL);
+        assertThat(answers).containsExactly("77: %s to %s".formatted(new TestResponse(6), new TestRequest(1)));
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeForAProblemAfterAnInterruptedRow() {
+        List<String> answers = routeRow();
+
+        dispatcher.sendReply(rowSink, rowCallId, Reply.Failed.INTERRUPTED);
+        runTicks(500);
+        openCallbacks.removeFirst().accept(createProblem(false));
+
+        assertThat(answers).singleElement().asString().contains("OUTCOME_UNKNOWN");
+    }
+
+    private List<String> routeRow() {
+        List<String> answers = new ArrayList<>();
+        int client = router.addClient(new ClientSink() {
+            @Override
+            public void sendRow(long requestId, ResponseRow response) {
+                answers.add(requestId + ": row " + response.get(0));
+            }
+
+            @Override
+            public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
+                answers.add(requestId + ": " + response + " to " + request);
+            }
+        });
+        RequestRow row = new TestRequest(1).toRow(new Principal(2, 2));
+        router.routeRequest(row, client, 77);
+        row.copyFrom(new TestRequest(9).toRow(Principal.OPERATOR));
+        return answers;
+    }
+
+    @Override
+    public void executeRequest(RequestRow request, int sink, long callId) {
+        rowSink = sink;
+        rowCallId = callId;
+    }
+
     private static Reply createProblem(boolean keyReused) {
         return new Reply.Executed(Stubs.createStub(MachineResponse.class, (method, _) -> switch (method) {
             case "isProblem" -> true;
@@ -176,6 +241,7 @@ class RouterTest implements LocalReplicas {
 
     @Override
     public void executeCall(int shard, Call call, Consumer<Reply> callback) {
+        lastCall = call;
         if (call.equals(VALID_CALL)) {
             callback.accept(SUCCESS);
         } else {

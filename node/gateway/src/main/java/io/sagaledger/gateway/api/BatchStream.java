@@ -13,21 +13,25 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
+import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.gateway.operation.SettingsWindow;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written
  * when it is ready. Reading pauses while a line waits.
  */
-final class BatchStream implements ExchangeListener {
+final class BatchStream implements ExchangeListener, OperationSource {
     /** Twice one node's share of 1.5 M waiting sagas, and less than a participant's default share of the node. */
     private static final int MAX_OUTSTANDING_LINES = 200_000;
 
@@ -67,7 +71,9 @@ final class BatchStream implements ExchangeListener {
 
     private long lineCount;
     private long resultCount;
-    private int settingsChangeCount;
+    /** The outstanding lines that change the settings, by index. */
+    private final Map<Long, SettingsWindow.Start> settingsChanges = new HashMap<>();
+
     private long orphanedBytes;
     private boolean requestEnded;
     private boolean yielded;
@@ -269,7 +275,7 @@ final class BatchStream implements ExchangeListener {
         // One change always passes, so that a bulk of them cannot delay a suspension in another batch.
         if (operation.changesSettings()
                 && !context.gateway().settingsWindow().hasRoom(System.nanoTime())
-                && settingsChangeCount > 0) {
+                && !settingsChanges.isEmpty()) {
             return false;
         }
         return switch (queue.admitOperation(operation.resolveWorkClass(() -> fields), length, source)) {
@@ -287,23 +293,15 @@ final class BatchStream implements ExchangeListener {
         if (!reservation.tryReserve(resultBytes)) {
             return false;
         }
-        OperationExecutor.ResultListener listener = (index, result) -> {
-            sendResult(index, result);
-            reservation.releaseBytes(resultBytes);
-        };
+
+        if (operation.changesSettings()) {
+            settingsChanges.put(lineCount, context.gateway().settingsWindow().recordStart(System.nanoTime()));
+        }
         try {
-            context.executor()
-                    .executeOperation(
-                            waiting ? retries : context.backendClient(),
-                            operation,
-                            fields,
-                            exchange,
-                            credential.principal(),
-                            operation.changesSettings() ? enterSettingsWindow(listener) : listener,
-                            lineCount);
+            context.executor().executeOperation(this, waiting, operation, fields, lineCount, resultBytes);
         } catch (RuntimeException exception) {
             if (operation.changesSettings()) {
-                settingsChangeCount--;
+                settingsChanges.remove(lineCount);
                 context.gateway().settingsWindow().cancelStart();
             }
             reservation.releaseBytes(resultBytes);
@@ -314,15 +312,34 @@ final class BatchStream implements ExchangeListener {
         return true;
     }
 
-    /** Returns a listener that also leaves the window. */
-    private OperationExecutor.ResultListener enterSettingsWindow(OperationExecutor.ResultListener listener) {
-        settingsChangeCount++;
-        SettingsWindow.Start start = context.gateway().settingsWindow().recordStart(System.nanoTime());
-        return (index, result) -> {
-            settingsChangeCount--;
-            context.gateway().settingsWindow().recordEnd(start, System.nanoTime());
-            listener.onResult(index, result);
-        };
+    @Override
+    public Exchange getExchange() {
+        return exchange;
+    }
+
+    @Override
+    public Principal getPrincipal() {
+        return credential.principal();
+    }
+
+    @Override
+    public ParticipantQueue getQueue() {
+        return queue;
+    }
+
+    @Override
+    public RetryingSubmitter getRetries() {
+        return retries;
+    }
+
+    @Override
+    public void onResult(long index, long reservedBytes, Result result) {
+        SettingsWindow.Start settingsChange = settingsChanges.isEmpty() ? null : settingsChanges.remove(index);
+        if (settingsChange != null) {
+            context.gateway().settingsWindow().recordEnd(settingsChange, System.nanoTime());
+        }
+        sendResult(index, result);
+        reservation.releaseBytes(reservedBytes);
     }
 
     private void sendResult(long index, Result result) {

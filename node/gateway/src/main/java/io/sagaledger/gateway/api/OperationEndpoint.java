@@ -5,11 +5,14 @@ import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
+import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -43,30 +46,45 @@ final class OperationEndpoint {
                 context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
                 return;
             }
-            executeOperation(request, collectFields(request, body), body.length);
+            executeOperation(
+                    new SingleRequest(
+                            context.responder(), exchange, request.credential().principal(), queue),
+                    collectFields(request, body),
+                    body.length);
         });
     }
 
-    private void executeOperation(ApiRequest request, Fields fields, int bodyLength) {
-        Exchange exchange = request.exchange();
-        RequestMemory memory = exchange.getMemory();
+    private record SingleRequest(Responder responder, Exchange exchange, Principal principal, ParticipantQueue queue)
+            implements OperationSource {
+        @Override
+        public Exchange getExchange() {
+            return exchange;
+        }
+
+        @Override
+        public Principal getPrincipal() {
+            return principal;
+        }
+
+        @Override
+        public ParticipantQueue getQueue() {
+            return queue;
+        }
+
+        @Override
+        public void onResult(long index, long reservedBytes, Result result) {
+            responder.sendResult(exchange, result);
+            exchange.getMemory().endOperation();
+        }
+    }
+
+    private void executeOperation(SingleRequest source, Fields fields, int bodyLength) {
+        RequestMemory memory = source.exchange().getMemory();
         if (!memory.tryStartOperation(ResultSize.estimateBytes(operation, fields, bodyLength, true))) {
             throw MemoryWaiter.createRefusal();
         }
-        OperationExecutor.ResultListener listener = (_, result) -> {
-            context.responder().sendResult(exchange, result);
-            memory.endOperation();
-        };
         try {
-            context.executor()
-                    .executeOperation(
-                            context.backendClient(),
-                            operation,
-                            fields,
-                            exchange,
-                            request.credential().principal(),
-                            listener,
-                            0);
+            context.executor().executeOperation(source, false, operation, fields, 0, 0);
         } catch (RuntimeException exception) {
             memory.endOperation();
             throw exception;

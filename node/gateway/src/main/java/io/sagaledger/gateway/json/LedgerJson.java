@@ -14,6 +14,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferView;
 import io.sagaledger.model.View;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
@@ -103,13 +104,13 @@ public final class LedgerJson {
                 .toArray(byte[][]::new);
     }
 
-    public static void writeTransfer(
-            JsonOutput output, Response.Transfer transfer, Principal viewer, boolean includeSteps) throws IOException {
+    public static void writeTransfer(JsonOutput output, TransferView transfer, Principal viewer, boolean includeSteps)
+            throws IOException {
         writeTransfer(output, transfer, 0, viewer, includeSteps);
     }
 
     public static void writeTransfer(
-            JsonOutput output, Response.Transfer transfer, long refundedAmount, Principal viewer, boolean includeSteps)
+            JsonOutput output, TransferView transfer, long refundedAmount, Principal viewer, boolean includeSteps)
             throws IOException {
         output.writeTransferId(START_WITH_ID, transfer.id());
         output.writeTemplate(KINDS[transfer.kind().ordinal()]);

@@ -3,6 +3,7 @@ package io.sagaledger.gateway.json;
 import io.netty.util.collection.IntObjectHashMap;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferView;
 import io.sagaledger.model.View;
 import java.util.List;
 import java.util.Objects;
@@ -21,10 +22,14 @@ public final class ParticipantNames {
     /** Returns false if {@code view} has a transfer of a participant that is newer than this node's settings. */
     public boolean containsAll(View view) {
         if (view instanceof Response.Transfer transfer) {
-            return findValue(transfer.payerParticipantId()) != null && findValue(transfer.payeeParticipantId()) != null;
+            return containsParties(transfer);
         }
         List<Response.Transfer> transfers = view.listTransfers();
-        return transfers.isEmpty() || transfers.stream().allMatch(this::containsAll);
+        return transfers.isEmpty() || transfers.stream().allMatch(this::containsParties);
+    }
+
+    public boolean containsParties(TransferView transfer) {
+        return findValue(transfer.payerParticipantId()) != null && findValue(transfer.payeeParticipantId()) != null;
     }
 
     /** Returns JSON null for the operator and for a participant that is not known. */

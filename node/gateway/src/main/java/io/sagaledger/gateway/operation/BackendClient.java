@@ -3,10 +3,12 @@ package io.sagaledger.gateway.operation;
 import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.RequestChannel;
+import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.routing.ClientSink;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,15 @@ public final class BackendClient implements RequestSubmitter {
 
     EventExecutor getEventLoop() {
         return eventLoop;
+    }
+
+    /** Returns the channel for rows, which flushes like that for objects. The caller charges a read. */
+    RowChannel openRowChannel(ClientSink receiver) {
+        RowChannel rows = channel.openRowChannel(receiver);
+        return (request, requestId) -> {
+            rows.submitRow(request, requestId);
+            channelFlush.scheduleFlush();
+        };
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Backend;
+import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.EncodedProblem;
@@ -15,14 +16,26 @@ import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.TransferResponseRow;
+import io.sagaledger.model.TransferView;
 import io.sagaledger.model.View;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.routing.ClientSink;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,18 +62,18 @@ public final class OperationExecutor {
     private final BackendClient backendClient;
     private final ParticipantNames participantNames;
     private final Map<Integer, FanOutQueue> fanOutsByParticipantId = new HashMap<>();
-
-    /** Receives results on the event loop. */
-    @FunctionalInterface
-    public interface ResultListener {
-        void onResult(long index, Result result);
-    }
+    private final Sharding sharding;
+    private final RequestRow requestRow = new RequestRow();
+    private final OpenRows openRows = new OpenRows();
+    private final RowChannel rowChannel;
 
     public OperationExecutor(GatewayContext gateway, BackendClient backendClient, ParticipantNames participantNames) {
         this.gateway = gateway;
         payeeLookup = new PayeeLookup(gateway.settings());
         this.backendClient = backendClient;
         this.participantNames = participantNames;
+        sharding = new Sharding(gateway.config().shardCount());
+        rowChannel = backendClient.openRowChannel(new RowReceiver());
     }
 
     /** Returns whether {@link #refreshSettings} must precede the encoding of {@code view}, because it has a new participant. */
@@ -85,34 +98,99 @@ public final class OperationExecutor {
     }
 
     /**
-     * Starts an operation, whose result reaches {@code listener} later, with {@code index}. Does not retain {@code fields}.
+     * Starts an operation, whose result reaches {@code source} later, with {@code index} and {@code reservedBytes}. Does not retain {@code fields}.
      *
+     * @param canWait whether load delays the operation instead of refusing it
      * @throws ApiException if the operation is refused, in which case nothing was submitted
      */
     public void executeOperation(
-            RequestSubmitter client,
+            OperationSource source,
+            boolean canWait,
             Operation operation,
             Fields fields,
-            Exchange exchange,
-            Principal principal,
-            ResultListener listener,
-            long index) {
+            long index,
+            long reservedBytes) {
         operation
                 .getAccess()
-                .checkPrincipal(principal, operation.spec().workClass().isWrite(), gateway.settings());
-        Execution execution = new Execution(client, exchange, principal, listener, index);
+                .checkPrincipal(
+                        source.getPrincipal(), operation.spec().workClass().isWrite(), gateway.settings());
+        var start = new OperationStart(source, canWait, index, reservedBytes, System.nanoTime());
         if (operation.hasType(PutAvailability.class)) {
-            execution.queue.acquireSettingsChange();
+            source.getQueue().acquireSettingsChange();
         }
-        execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
+        source.getQueue().acquireOperation(start.startNanos(), canWait);
         try {
-            RouteCall call = operation.isFenced()
-                    ? FencedCall.create(execution, fields, exchange, gateway.backend(), backendClient.getEventLoop())
-                    : execution;
-            operation.route().handler().executeRoute(fields, call);
+            if (operation.route().handler() instanceof RowHandler handler) {
+                submitRow(start, handler.parseRow(fields, requestRow));
+            } else {
+                var execution = new Execution(start);
+                RouteCall call = operation.isFenced()
+                        ? FencedCall.create(
+                                execution,
+                                fields,
+                                source.getExchange(),
+                                gateway.backend(),
+                                backendClient.getEventLoop())
+                        : execution;
+                operation.route().handler().executeRoute(fields, call);
+            }
         } catch (RuntimeException exception) {
-            execution.queue.releaseOperation();
+            source.getQueue().releaseOperation();
             throw exception;
+        }
+    }
+
+    /** Submits {@code request}, whose body is in {@link #requestRow}. */
+    private void submitRow(OperationStart start, RowOperation request) {
+        Principal principal = start.source().getPrincipal();
+        if (payeeLookup.appliesTo(principal, request)) {
+            new Execution(start).submitRequest((Request) requestRow.decodeRequest(RequestFormat.INSTANCE));
+            return;
+        }
+        requestRow.setEnvelope(principal, request, request.getShard(sharding));
+        if (!requestRow.isWrite()) {
+            start.source().getQueue().chargeRead();
+        }
+        rowChannel.submitRow(requestRow, openRows.addRow(start, request.reportsDuration()));
+    }
+
+    private RequestSubmitter getSubmitter(OperationStart start) {
+        return start.canWait() ? Objects.requireNonNull(start.source().getRetries()) : backendClient;
+    }
+
+    private void recordDuration(OperationStart start, TransferView transfer) {
+        if (transfer.state().isTerminal()) {
+            gateway.metrics().recordTransferDuration(System.nanoTime() - start.startNanos());
+        }
+    }
+
+    /** Ends an operation whose response is a row. Any other continues as an {@link Execution}. */
+    private final class RowReceiver implements ClientSink {
+        @Override
+        public void sendRow(long requestId, ResponseRow row) {
+            boolean reportsDuration = openRows.reportsDuration(requestId);
+            OperationStart start = openRows.removeRow(requestId);
+            Principal viewer = start.source().getPrincipal();
+            getSubmitter(start).recordProgress();
+            if (row.getTypeCode() != TransferResponseRow.TYPE_CODE) {
+                start.finishOperation(toResult(ResponseCodec.decodeRow(row), viewer));
+                return;
+            }
+            var transfer = new TransferResponseRow(row);
+            if (reportsDuration) {
+                recordDuration(start, transfer);
+            }
+            if (participantNames.containsParties(transfer)) {
+                start.finishOperation(
+                        (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, viewer, includeSteps));
+            } else {
+                new Execution(start).sendView(transfer.toResponse());
+            }
+        }
+
+        @Override
+        public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
+            new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
         }
     }
 
@@ -146,14 +224,13 @@ public final class OperationExecutor {
     }
 
     /** One admitted operation. */
-    private final class Execution implements RouteCall, RequestSubmitter, Consumer<Response> {
+    private final class Execution implements RouteCall, RequestSubmitter {
         private final RequestSubmitter client;
         private final Exchange exchange;
         private final Principal principal;
-        private final ResultListener listener;
-        private final long index;
+        private final OperationStart start;
         private final ParticipantQueue queue;
-        private final long startNanos = System.nanoTime();
+
         private boolean reportsDuration;
         private @Nullable Runnable restartAction;
         private boolean restarted;
@@ -163,14 +240,22 @@ public final class OperationExecutor {
 
         private @Nullable Future<?> fanOutTimer;
 
-        Execution(
-                RequestSubmitter client, Exchange exchange, Principal principal, ResultListener listener, long index) {
-            this.client = client;
-            this.exchange = exchange;
-            this.principal = principal;
-            this.listener = listener;
-            this.index = index;
-            this.queue = gateway.queues().getQueue(principal);
+        Execution(OperationStart start) {
+            this.start = start;
+            client = getSubmitter(start);
+            exchange = start.source().getExchange();
+            principal = start.source().getPrincipal();
+            queue = start.source().getQueue();
+        }
+
+        /** Continues after {@code request} has got {@code response} as a row's first attempt. */
+        void resumeCall(RowOperation request, Response response) {
+            reportsDuration = request.reportsDuration();
+            client.wrapCallback(
+                            principal,
+                            request,
+                            wrapCallback(principal, request, last -> request.continueCall(last, this)))
+                    .accept(response);
         }
 
         @Override
@@ -180,16 +265,20 @@ public final class OperationExecutor {
 
         @Override
         public void submitRequest(Principal submitter, Request request, Consumer<Response> callback) {
+            client.submitRequest(submitter, request, wrapCallback(submitter, request, callback));
+        }
+
+        @Override
+        public Consumer<Response> wrapCallback(Principal submitter, Request request, Consumer<Response> callback) {
             // A call with a restart action is repeated as a whole, and a fenced write has a shorter deadline.
             if (restartAction != null || !request.getWorkClass().isWrite() || request instanceof FencedWrite) {
-                client.submitRequest(submitter, request, callback);
-                return;
+                return callback;
             }
-            client.submitRequest(submitter, request, response -> {
+            return response -> {
                 if (!tryRetryRefusal(response, () -> submitRequest(submitter, request, callback))) {
                     callback.accept(response);
                 }
-            });
+            };
         }
 
         /**
@@ -200,7 +289,7 @@ public final class OperationExecutor {
             if (!(Problems.SHARD_OVERLOADED.equals(view) || Backend.OVERLOADED.equals(view))) {
                 return false;
             }
-            long ageNanos = System.nanoTime() - startNanos;
+            long ageNanos = System.nanoTime() - start.startNanos();
             if (!queue.isBelowHeaviest() || ageNanos >= RETRY_TIMEOUT_NANOS || exchange.isClosed()) {
                 return false;
             }
@@ -215,22 +304,11 @@ public final class OperationExecutor {
         public void submitRequest(Request request) {
             reportsDuration = request.reportsDuration();
             if (request instanceof Request.CutQuery query) {
-                int shardCount = query.getShards(new Sharding(gateway.config().shardCount()))
-                        .size();
-                runFanOut(shardCount, () -> client.submitRequest(principal, request, this));
+                int shardCount = query.getShards(sharding).size();
+                runFanOut(shardCount, () -> client.submitRequest(principal, request, this::sendView));
             } else {
-                payeeLookup.submitRequest(this, principal, request, this);
+                payeeLookup.submitRequest(this, principal, request, this::sendView);
             }
-        }
-
-        @Override
-        public void accept(Response response) {
-            if (reportsDuration
-                    && response instanceof Response.Transfer transfer
-                    && transfer.state().isTerminal()) {
-                gateway.metrics().recordTransferDuration(System.nanoTime() - startNanos);
-            }
-            sendView(response);
         }
 
         @Override
@@ -284,6 +362,9 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
+            if (reportsDuration && view instanceof Response.Transfer transfer) {
+                recordDuration(start, transfer);
+            }
             if (!Problems.isOverloaded(view)) {
                 client.recordProgress();
             } else if (tryRestart(view)) {
@@ -297,8 +378,7 @@ public final class OperationExecutor {
         }
 
         private void finishOperation(View view) {
-            queue.releaseOperation();
-            listener.onResult(index, toResult(view, principal));
+            start.finishOperation(toResult(view, principal));
             if (fanOutShardCount > 0) {
                 getFanOuts().releaseRequests(fanOutShardCount);
             }

@@ -29,14 +29,17 @@ final class PayeeLookup {
 
     /** Submits {@code request}, after the lookup of its payee if that saves commits. */
     void submitRequest(RequestSubmitter client, Principal sender, Request request, Consumer<Response> callback) {
-        if (request instanceof CreateTransfer transfer && appliesTo(sender, transfer)) {
-            submitWithHint(client, sender, transfer, callback);
+        if (appliesTo(sender, request)) {
+            submitWithHint(client, sender, (CreateTransfer) request, callback);
         } else {
             client.submitRequest(sender, request, callback);
         }
     }
 
-    private boolean appliesTo(Principal sender, CreateTransfer transfer) {
+    boolean appliesTo(Principal sender, Request request) {
+        if (!(request instanceof CreateTransfer transfer)) {
+            return false;
+        }
         Settings settings = settingsCache.getNewest();
         if (settings.version() != settingsVersion) {
             settingsVersion = settings.version();

@@ -10,6 +10,11 @@ public interface RequestSubmitter {
     /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
     void submitRequest(Principal principal, Request request, Consumer<Response> callback);
 
+    /** Returns what {@link #submitRequest} does with the response, for a request that was submitted as a row. */
+    default Consumer<Response> wrapCallback(Principal principal, Request request, Consumer<Response> callback) {
+        return callback;
+    }
+
     /** Schedules {@code retry} of a refused operation, or returns false if that cannot wait. */
     default boolean tryScheduleRetry(Runnable retry) {
         return false;

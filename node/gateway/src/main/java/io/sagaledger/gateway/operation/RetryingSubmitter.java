@@ -41,20 +41,24 @@ public final class RetryingSubmitter implements RequestSubmitter {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        backend.submitRequest(principal, request, wrapCallback(principal, request, callback));
+    }
+
+    @Override
+    public Consumer<Response> wrapCallback(Principal principal, Request request, Consumer<Response> callback) {
         // A refund restarts as a whole, because each of these requests carries values that an earlier one has read.
         if (request instanceof GetRefundOriginal
                 || request instanceof GetRefundTotal
                 || request instanceof CreateRefund) {
-            backend.submitRequest(principal, request, callback);
-            return;
+            return callback;
         }
-        backend.submitRequest(principal, request, response -> {
+        return response -> {
             boolean refused = Problems.isOverloaded(response);
             progressed |= !refused;
             if (!refused || !tryScheduleRetry(() -> submitRequest(principal, request, callback))) {
                 callback.accept(response);
             }
-        });
+        };
     }
 
     @Override

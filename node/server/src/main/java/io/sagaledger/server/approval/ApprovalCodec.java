@@ -2,7 +2,6 @@ package io.sagaledger.server.approval;
 
 import io.netty.buffer.ByteBuf;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.gateway.json.JsonOutput;
@@ -11,6 +10,7 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.TransferKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

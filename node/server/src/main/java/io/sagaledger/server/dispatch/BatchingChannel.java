@@ -1,9 +1,12 @@
 package io.sagaledger.server.dispatch;
 
 import io.sagaledger.gateway.RequestChannel;
+import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.routing.ClientSink;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Exchanges requests and responses between one API thread and all workers, with one queue task per batch in either direction. */
-final class BatchingChannel implements RequestChannel {
+final class BatchingChannel implements RequestChannel, RowChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchingChannel.class);
 
     /** Limits how long one task occupies a worker. */
@@ -26,13 +29,14 @@ final class BatchingChannel implements RequestChannel {
     /** By worker. */
     private final @Nullable RequestBatch[] openBatches;
 
+    private final RowExchange rowExchange = new RowExchange();
     private RequestBatch refusedBatch;
 
     BatchingChannel(RequestDispatcher dispatcher, Executor eventLoop, List<ResponseOutbox> outboxes) {
         this.dispatcher = dispatcher;
         this.eventLoop = eventLoop;
         this.destinations = outboxes.stream()
-                .map(outbox -> outbox.createDestination(this::postResponses))
+                .map(outbox -> outbox.createDestination(this::postResponses, rowExchange))
                 .toList();
         this.openBatches = new RequestBatch[outboxes.size()];
         this.refusedBatch = new RequestBatch(destinations.getFirst());
@@ -40,20 +44,37 @@ final class BatchingChannel implements RequestChannel {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (dispatcher.awaitsRecovery(request)) {
+        if (dispatcher.awaitsRecovery(request.getWorkClass(), request.confirmed())) {
             refusedBatch.addRequest(principal, request, callback);
-            return;
+        } else {
+            getOpenBatch(dispatcher.getWorker(request)).addRequest(principal, request, callback);
         }
-        int worker = dispatcher.getWorker(request);
+    }
+
+    @Override
+    public RowChannel openRowChannel(ClientSink receiver) {
+        rowExchange.setReceiver(receiver);
+        return this;
+    }
+
+    @Override
+    public void submitRow(RequestRow request, long requestId) {
+        if (dispatcher.awaitsRecovery(request.getWorkClass(), request.isConfirmed())) {
+            refusedBatch.addRow(request, requestId);
+        } else {
+            getOpenBatch(dispatcher.getWorker(request.getShard())).addRow(request, requestId);
+        }
+    }
+
+    /** Returns a batch with room for one request. */
+    private RequestBatch getOpenBatch(int worker) {
         RequestBatch batch = openBatches[worker];
-        if (batch == null) {
+        if (batch == null || batch.getRequestCount() == MAX_BATCH_REQUEST_COUNT) {
+            flushBatch(worker);
             batch = new RequestBatch(destinations.get(worker));
             openBatches[worker] = batch;
         }
-        batch.addRequest(principal, request, callback);
-        if (batch.getRequestCount() == MAX_BATCH_REQUEST_COUNT) {
-            flushBatch(worker);
-        }
+        return batch;
     }
 
     @Override

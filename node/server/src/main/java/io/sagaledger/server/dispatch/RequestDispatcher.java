@@ -92,12 +92,8 @@ public final class RequestDispatcher {
         this.recovering = recovering;
     }
 
-    boolean awaitsRecovery(Request request) {
-        WorkClass workClass = request.getWorkClass();
-        return recovering
-                && request.confirmed()
-                && workClass != WorkClass.CONTROL_READ
-                && workClass != WorkClass.CONTROL_WRITE;
+    boolean awaitsRecovery(WorkClass workClass, boolean confirmed) {
+        return recovering && confirmed && workClass != WorkClass.CONTROL_READ && workClass != WorkClass.CONTROL_WRITE;
     }
 
     void refuseUnrecovered(RequestBatch batch) {
@@ -129,7 +125,11 @@ public final class RequestDispatcher {
     }
 
     int getWorker(Request request) {
-        return topology.getWorker(request.getShard(topology.sharding()));
+        return getWorker(request.getShard(topology.sharding()));
+    }
+
+    int getWorker(int shard) {
+        return topology.getWorker(shard);
     }
 
     void submitBatch(int worker, RequestBatch batch) {

@@ -1,6 +1,9 @@
 package io.sagaledger.server.dispatch;
 
+import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.ResponseRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,14 +13,32 @@ import org.slf4j.LoggerFactory;
 /** Responses that one worker collects and then passes to one API thread. */
 final class ResponseBatch {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResponseBatch.class);
-    private static final int INITIAL_CAPACITY = 32;
 
-    private final List<Consumer<Response>> callbacks = new ArrayList<>(INITIAL_CAPACITY);
-    private final List<Response> responses = new ArrayList<>(INITIAL_CAPACITY);
+    private final List<Consumer<Response>> callbacks = new ArrayList<>();
+    private final List<Response> responses = new ArrayList<>();
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchObjects}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    private final RowExchange rowExchange;
+
+    /** For each row, its request id and the response. */
+    private final RecordQueue rows;
+
+    private int rowCount;
+
+    ResponseBatch(RowExchange rowExchange) {
+        this.rowExchange = rowExchange;
+        rows = rowExchange.takeQueue();
+    }
+
+    void addRow(long requestId, ResponseRow response) {
+        rows.addValue(requestId);
+        rows.addRecord(response);
+        rowCount++;
+    }
+
+    /** Adds a response that is no row to the request row {@code requestId}. */
+    void addResponse(long requestId, MachineRequest request, Response response) {
+        addResponse(_ -> rowExchange.getReceiver().sendResponse(requestId, request, response), response);
+    }
 
     void addResponse(Consumer<Response> callback, Response response) {
         callbacks.add(callback);
@@ -25,12 +46,12 @@ final class ResponseBatch {
     }
 
     int getResponseCount() {
-        return responses.size();
+        return responses.size() + rowCount;
     }
 
     /** Runs on the API thread. */
     void deliverResponses() {
-        prefetchObjects();
+        deliverRows();
         for (int index = 0; index < responses.size(); index++) {
             Response response = responses.get(index);
             try {
@@ -44,17 +65,17 @@ final class ResponseBatch {
         }
     }
 
-    /** Another core wrote the responses, and the callbacks have left the cache while they waited. In this loop their misses overlap. */
-    private void prefetchObjects() {
-        long sum = 0;
-        for (int index = 0; index < responses.size(); index++) {
-            Response response = responses.get(index);
-            Object callback = callbacks.get(index);
-            sum += callback.getClass() == response.getClass() ? 1 : 0;
-            if (response instanceof Response.Transfer transfer) {
-                sum += transfer.id().sequence() + transfer.packedKey().lowBits();
+    private void deliverRows() {
+        ResponseRow response = rowExchange.getWorkingRow();
+        while (!rows.isEmpty()) {
+            long requestId = rows.removeValue();
+            rows.removeRecord(response);
+            try {
+                rowExchange.getReceiver().sendRow(requestId, response);
+            } catch (RuntimeException exception) {
+                LOGGER.error("Cannot process a response row with typeCode={}", response.getTypeCode(), exception);
             }
         }
-        prefetchSink = sum;
+        rowExchange.recycleQueue(rows);
     }
 }

@@ -1,6 +1,11 @@
 package io.sagaledger.server.dispatch;
 
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.routing.ClientSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,8 +19,8 @@ final class ResponseOutbox {
     private final List<Destination> pendingDestinations = new ArrayList<>();
 
     /** Thread-safe. {@code receiver} must be thread-safe too. */
-    Destination createDestination(Consumer<ResponseBatch> receiver) {
-        return new Destination(receiver);
+    Destination createDestination(Consumer<ResponseBatch> receiver, RowExchange rowExchange) {
+        return new Destination(receiver, rowExchange);
     }
 
     void flushResponses() {
@@ -24,17 +29,22 @@ final class ResponseOutbox {
     }
 
     /** One API thread. */
-    final class Destination {
+    final class Destination implements ClientSink {
+        private static final int NO_CLIENT = -1;
+
+        private final RowExchange rowExchange;
         private final Consumer<ResponseBatch> receiver;
         private @Nullable ResponseBatch openBatch;
+        private int client = NO_CLIENT;
 
-        private Destination(Consumer<ResponseBatch> receiver) {
+        private Destination(Consumer<ResponseBatch> receiver, RowExchange rowExchange) {
+            this.rowExchange = rowExchange;
             this.receiver = receiver;
         }
 
         /** Returns a callback for the worker, whose response reaches {@code callback} on the API thread after the next flush. */
         Consumer<Response> wrapCallback(Consumer<Response> callback) {
-            return response -> addResponse(callback, response);
+            return response -> getOpenBatch().addResponse(callback, response);
         }
 
         /** Thread-safe. */
@@ -42,17 +52,39 @@ final class ResponseOutbox {
             receiver.accept(batch);
         }
 
-        private void addResponse(Consumer<Response> callback, Response response) {
+        /** Thread-safe. */
+        RowExchange getRowExchange() {
+            return rowExchange;
+        }
+
+        /** Returns the number under which {@code host} knows this destination. */
+        int getClient(ShardHost host) {
+            if (client == NO_CLIENT) {
+                client = host.addClient(this);
+            }
+            return client;
+        }
+
+        @Override
+        public void sendRow(long requestId, ResponseRow response) {
+            getOpenBatch().addRow(requestId, response);
+        }
+
+        @Override
+        public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
+            getOpenBatch().addResponse(requestId, request, (Response) response);
+        }
+
+        /** Returns a batch with room for one response. */
+        private ResponseBatch getOpenBatch() {
             ResponseBatch batch = openBatch;
-            if (batch == null) {
-                batch = new ResponseBatch();
+            if (batch == null || batch.getResponseCount() == MAX_BATCH_RESPONSE_COUNT) {
+                flushBatch();
+                batch = new ResponseBatch(rowExchange);
                 openBatch = batch;
                 pendingDestinations.add(this);
             }
-            batch.addResponse(callback, response);
-            if (batch.getResponseCount() == MAX_BATCH_RESPONSE_COUNT) {
-                flushBatch();
-            }
+            return batch;
         }
 
         private void flushBatch() {

@@ -80,7 +80,7 @@ class RequestDispatcherTest {
     void outboxDeliversEachResponseOnceAndInOrderAfterACallbackHasFailed() {
         List<ResponseBatch> batches = new ArrayList<>();
         var outbox = new ResponseOutbox();
-        ResponseOutbox.Destination destination = outbox.createDestination(batches::add);
+        ResponseOutbox.Destination destination = outbox.createDestination(batches::add, new RowExchange());
         List<Response> expected = IntStream.range(0, 1_000)
                 .<Response>mapToObj(index -> new Response.AccruedFees("EUR", index))
                 .toList();

@@ -10,7 +10,9 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -48,6 +50,26 @@ public enum SampleGenerator {
             PutFee.class,
             Request.Fenceable.class,
             PutFee.class);
+
+    /** The fields of a {@link CreateTransfer}, which is a view of a row. */
+    private record TransferFields(
+            long account,
+            PackedKey packedKey,
+            long payee,
+            long amount,
+            long timeoutMillis,
+            @Nullable String reference,
+            boolean hold,
+            boolean waitForOutcome,
+            @Nullable String currency,
+            TransferAttributes attributes,
+            Response.PayeeHint payeeHint) {
+        CreateTransfer toRequest() {
+            return new CreateTransfer(account, packedKey, payee, amount, timeoutMillis, reference, hold, waitForOutcome)
+                    .withOptions(currency, attributes)
+                    .withPayeeHint(payeeHint);
+        }
+    }
 
     public <T> T createSample(Class<T> type) {
         return type.cast(createValue(type, ""));
@@ -109,6 +131,8 @@ public enum SampleGenerator {
             case "java.lang.String" ->
                 this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
             case "io.sagaledger.model.Metadata" -> Metadata.of(this == FULL ? Map.of("k", "s" + number) : Map.of());
+            case "io.sagaledger.model.operation.transfer.CreateTransfer" ->
+                ((TransferFields) createInstance(TransferFields.class, path)).toRequest();
             case "io.sagaledger.model.PackedKey" ->
                 PackedKey.of((String) createValue(String.class, path.replace("packedKey", "key")));
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);

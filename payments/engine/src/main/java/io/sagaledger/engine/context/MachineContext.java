@@ -6,7 +6,9 @@ import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Consumer;
 
@@ -20,6 +22,7 @@ public final class MachineContext {
     private final KeyHasher keyHasher;
     private final StateHash stateHash = new StateHash();
     private final ByteWriter messageBuffer = new ByteWriter();
+    private final ApplyResult.ReadyRow rowResult = new ApplyResult.ReadyRow(new ResponseRow());
     private Stamp stamp = new Stamp(0, 0, 0);
     private long fencedDecisionCount;
     private int featureLevel = 1;
@@ -40,6 +43,11 @@ public final class MachineContext {
 
     public void emitEffect(Effect effect) {
         effects.accept(effect);
+    }
+
+    /** Returns the one result with which the apply thread answers by a row. The caller fills that row. */
+    public ApplyResult.ReadyRow getRowResult() {
+        return rowResult;
     }
 
     public int getFeatureLevel() {

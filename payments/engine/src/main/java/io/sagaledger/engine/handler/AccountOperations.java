@@ -13,6 +13,7 @@ import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountResponseRow;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
@@ -52,7 +53,9 @@ final class AccountOperations {
     }
 
     ApplyResult getAccount(Caller caller, GetAccount request) {
-        return new ApplyResult.Ready(state.describeAccount(ledger.getAccount(request.account())));
+        ApplyResult.ReadyRow result = state.context.getRowResult();
+        AccountResponseRow.setAccount(result.response(), state.describeAccount(ledger.getAccount(request.account())));
+        return result;
     }
 
     ApplyResult listAccounts(Caller caller, ListAccounts request) {

@@ -44,6 +44,8 @@ final class AuditLog {
     /** Records {@code write} unless its {@code result}, which every replica must have built, shows that it had no effect. */
     void recordWrite(Principal principal, Request write, ApplyResult result) {
         if (result instanceof ApplyResult.Pending
+                || result instanceof ApplyResult.AwaitingState
+                || result instanceof ApplyResult.ReadyRow
                 || (result instanceof ApplyResult.Ready ready
                         && !ready.response().isProblem())) {
             appendRecord(

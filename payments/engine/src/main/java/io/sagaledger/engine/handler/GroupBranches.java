@@ -1,7 +1,6 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.group.Branch;
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
 import io.sagaledger.engine.reconciliation.DeferredAborts;
@@ -19,6 +18,7 @@ import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;

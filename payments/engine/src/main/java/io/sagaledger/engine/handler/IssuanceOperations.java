@@ -1,7 +1,6 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.message.IssuanceClaim;
@@ -13,6 +12,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;

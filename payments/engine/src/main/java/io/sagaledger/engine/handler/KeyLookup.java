@@ -138,7 +138,7 @@ public final class KeyLookup implements KeyScope {
             }
             Response.Transfer original = stored.toResponse();
             return write.isRetryOf(original)
-                    ? TransferResults.awaitState(original, write::isAnsweredIn)
+                    ? TransferResults.awaitState(original, write.getAnsweredStateMask())
                     : new ApplyResult.Ready(new Response.Problem(
                             ErrorCode.IDEMPOTENCY_KEY_REUSED,
                             "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
@@ -167,6 +167,14 @@ public final class KeyLookup implements KeyScope {
 
     /** Passes the key's transfer, or null, to {@code responder}, which runs off the apply thread unless the transfer is in memory. */
     ApplyResult findTransfer(Request.ForKey request, Function<@Nullable TransferRecord, ApplyResult> responder) {
+        return findTransfer(request, responder, responder);
+    }
+
+    /** Passes a transfer that is in memory to {@code memoryResponder} at once, and otherwise calls {@code responder} off the apply thread. */
+    ApplyResult findTransfer(
+            Request.ForKey request,
+            Function<? super TransferRecord, ApplyResult> memoryResponder,
+            Function<@Nullable TransferRecord, ApplyResult> responder) {
         List<Probe> probes = createProbes(request, hashKey(request));
         Probe ownSpelling = probes.getFirst();
         Saga saga = findInFlight(ownSpelling);
@@ -177,7 +185,7 @@ public final class KeyLookup implements KeyScope {
         }
         TransferRecord inMemory = saga != null ? saga : history.findRecentTransfer(ownSpelling.keyHash(), ownSpelling);
         if (inMemory != null) {
-            return responder.apply(inMemory);
+            return memoryResponder.apply(inMemory);
         }
         return new ApplyResult.Deferred(reader -> {
             ApplyResult result = responder.apply(probes.stream()
@@ -187,7 +195,7 @@ public final class KeyLookup implements KeyScope {
                     .findFirst()
                     .orElse(null));
             // A waiter that started now could have missed the saga's last change.
-            return result instanceof ApplyResult.Pending ? new ApplyResult.Resubmit(true) : result;
+            return result instanceof ApplyResult.AwaitingState ? new ApplyResult.Resubmit(true) : result;
         });
     }
 

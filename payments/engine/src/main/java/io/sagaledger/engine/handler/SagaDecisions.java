@@ -89,7 +89,7 @@ final class SagaDecisions {
         if (saga.isBeforePivot() && !engine.expireIfOverdue(saga)) {
             engine.compensateSaga(saga, Reason.VOIDED);
         }
-        return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
+        return TransferResults.awaitState(context, caller, saga, TransferState.TERMINAL_MASK);
     }
 
     ApplyResult releaseHolds(Caller caller, ReleaseHolds request) {
@@ -151,7 +151,7 @@ final class SagaDecisions {
         if (saga.isWaitingFor(StepKind.AWAIT_DECISION) && !engine.expireIfOverdue(saga)) {
             decision.accept(saga);
         }
-        return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
+        return TransferResults.awaitState(context, caller, saga, TransferState.TERMINAL_MASK);
     }
 
     /** Returns why an approved saga may not continue, or null. Either participant can have been suspended while it waited. */
@@ -212,10 +212,10 @@ final class SagaDecisions {
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) || saga.getDefinition().isLeg()) {
             // One participant's request does not wait for the other's verdict.
-            return TransferResults.awaitState(caller, saga, _ -> true);
+            return TransferResults.awaitState(context, caller, saga, TransferState.ALL_MASK);
         }
         // An approved hold is still reported as approving until its payee is resolved.
-        return TransferResults.awaitState(caller, saga, transferState -> transferState != TransferState.APPROVING);
+        return TransferResults.awaitState(context, caller, saga, ~TransferState.APPROVING.getBit());
     }
 
     /** A verdict that takes effect records its step with its own epoch, unless the step was recorded earlier. */

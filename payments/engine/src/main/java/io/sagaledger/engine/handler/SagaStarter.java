@@ -1,7 +1,6 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.reconciliation.MissingLegs;
@@ -28,6 +27,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
@@ -350,7 +350,7 @@ final class SagaStarter {
             return retryResult;
         }
         engine.runSaga(saga);
-        return TransferResults.awaitState(caller, saga, request::isAnsweredIn);
+        return TransferResults.awaitState(state.context, caller, saga, request.getAnsweredStateMask());
     }
 
     /** Returns null unless the new {@code saga} retries a transfer whose credit has survived. */

@@ -57,7 +57,7 @@ final class TransferQueries {
             TransferRecord recent = history.findRecentTransfer(
                     request.id().keyHash(), transfer -> transfer.getId().equals(request.id()));
             return recent != null
-                    ? showIfVisible(recent, principal)
+                    ? showAsRowIfVisible(recent, principal)
                     : new ApplyResult.Deferred(
                             reader -> showIfVisible(TransferRecords.findById(reader, request.id()), principal));
         }
@@ -70,12 +70,18 @@ final class TransferQueries {
                             ? changed
                             : Problems.TRANSFER_NOT_FOUND);
         }
-        return showIfVisible(saga, principal);
+        return showAsRowIfVisible(saga, principal);
     }
 
     ApplyResult getRefundOriginal(Caller caller, GetRefundOriginal request) {
         return new ApplyResult.GenerationRead(generations -> RefundOriginals.readOriginal(
                 request.id(), state, generations, id -> getTransfer(caller, new GetTransfer(id, request.confirmed()))));
+    }
+
+    private ApplyResult showAsRowIfVisible(TransferRecord transfer, Principal principal) {
+        return transfer.isVisibleTo(principal)
+                ? TransferResults.showAsRow(state.context, transfer)
+                : new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND);
     }
 
     private static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {
@@ -105,6 +111,7 @@ final class TransferQueries {
     private ApplyResult readByKey(FindTransfer request) {
         return keys.findTransfer(
                 request,
+                transfer -> TransferResults.showAsRow(state.context, transfer),
                 transfer -> new ApplyResult.Ready(
                         transfer != null
                                 ? transfer.toResponse()

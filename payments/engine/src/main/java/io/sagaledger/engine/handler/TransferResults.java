@@ -1,30 +1,36 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ApplyResult;
-import java.util.function.Predicate;
 
 /** Creates the results that wait for a saga. */
 final class TransferResults {
     private TransferResults() {}
 
-    /** Answers with {@code transfer} as soon as its state satisfies {@code condition}, which every terminal state does. */
-    static ApplyResult awaitState(Response.Transfer transfer, Predicate<TransferState> condition) {
-        return condition.test(transfer.state())
+    /** Answers with {@code transfer} as soon as its state is in {@code stateMask}, which has every terminal state. Safe on any thread. */
+    static ApplyResult awaitState(Response.Transfer transfer, int stateMask) {
+        return transfer.state().isIn(stateMask)
                 ? new ApplyResult.Ready(transfer)
-                : awaitChange(transfer.id().sequence(), condition);
+                : new ApplyResult.AwaitingState(transfer.id().sequence(), stateMask);
     }
 
-    /** Like the other method, without building a response that is not yet final. */
-    static ApplyResult awaitState(Caller caller, TransferRecord transfer, Predicate<TransferState> condition) {
+    /** Like the other method, on the apply thread and with a row. */
+    static ApplyResult awaitState(MachineContext context, Caller caller, TransferRecord transfer, int stateMask) {
         if (!caller.awaitsResult()) {
             return Caller.NO_RESULT;
         }
-        return condition.test(transfer.getState())
-                ? new ApplyResult.Ready(transfer.toResponse())
-                : awaitChange(transfer.getSequence(), condition);
+        return transfer.getState().isIn(stateMask)
+                ? showAsRow(context, transfer)
+                : new ApplyResult.AwaitingState(transfer.getSequence(), stateMask);
+    }
+
+    /** Runs on the apply thread. */
+    static ApplyResult showAsRow(MachineContext context, TransferRecord transfer) {
+        ApplyResult.ReadyRow result = context.getRowResult();
+        transfer.writeResponse(result.response());
+        return result;
     }
 
     /** Answers with {@code completedResponse} if the saga in flight completes, and with the saga if it is compensated. */
@@ -34,10 +40,5 @@ final class TransferResults {
             case COMPENSATED -> changed;
             default -> null;
         });
-    }
-
-    private static ApplyResult awaitChange(long sequence, Predicate<TransferState> condition) {
-        return new ApplyResult.Pending(
-                sequence, changed -> condition.test(((Response.Transfer) changed).state()) ? changed : null);
     }
 }

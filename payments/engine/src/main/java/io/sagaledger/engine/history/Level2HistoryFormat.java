@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;

@@ -4,6 +4,7 @@ import io.sagaledger.codec.RowField;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.StepStamps;
 import io.sagaledger.replica.machine.KeyHashPredictor;
 
 /**
@@ -49,8 +50,8 @@ public final class StoredTransferRow {
         int stampCount = 0;
         long storedNumbers = 0;
         for (long numbers = TransferRow.STAMP_NUMBERS.get(values); numbers != 0; ) {
-            int shift = Long.numberOfTrailingZeros(numbers) & -TransferRecord.STAMP_NUMBER_BITS;
-            long number = (numbers >>> shift) & TransferRecord.STAMP_NUMBER_MASK;
+            int shift = Long.numberOfTrailingZeros(numbers) & -StepStamps.NUMBER_BITS;
+            long number = (numbers >>> shift) & StepStamps.NUMBER_MASK;
             numbers ^= number << shift;
             int source = TransferRow.getColumnCount((int) number - 1);
             int end = getStampsEnd(stampCount);
@@ -60,7 +61,7 @@ public final class StoredTransferRow {
                 stampCount++;
             }
             storedNumbers |= (long) stampCount << shift;
-            rowType |= 1 << (shift / TransferRecord.STAMP_NUMBER_BITS);
+            rowType |= 1 << (shift / StepStamps.NUMBER_BITS);
         }
         row[STAMP_NUMBERS] = storedNumbers;
         int start = getStampsEnd(stampCount);
@@ -90,11 +91,10 @@ public final class StoredTransferRow {
     /** The step with the highest code has the last stamp. */
     private static int getStampCount(long[] row) {
         long numbers = row[STAMP_NUMBERS];
-        return (int) (numbers
-                >>> ((Long.SIZE - 1 - Long.numberOfLeadingZeros(numbers)) & -TransferRecord.STAMP_NUMBER_BITS));
+        return (int) (numbers >>> ((Long.SIZE - 1 - Long.numberOfLeadingZeros(numbers)) & -StepStamps.NUMBER_BITS));
     }
 
     private static int getStampsEnd(int stampCount) {
-        return STAMP_NUMBERS + 1 + TransferRow.COLUMNS_PER_STAMP * stampCount;
+        return STAMP_NUMBERS + 1 + StepStamps.COLUMNS_PER_STAMP * stampCount;
     }
 }

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.history;
 
+import io.sagaledger.codec.Row;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
@@ -7,22 +8,22 @@ import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.StepList;
+import io.sagaledger.model.StepStamps;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferTerms;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ResponseRow;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transfer of any kind, as the typed view of a private {@link TransferRow}. */
 public class TransferRecord {
     private static final Step.Name[] STEP_NAMES = Step.Name.values();
-    static final int STAMP_NUMBER_BITS = 4;
-    static final long STAMP_NUMBER_MASK = (1 << STAMP_NUMBER_BITS) - 1;
 
     /** The length of encoded {@link SagaDetails} that have only a UUID. */
     private static final int PLAIN_DETAILS_BYTES = 19;
@@ -237,10 +238,10 @@ public class TransferRecord {
             values[end + 1] = stamp.timeMillis();
             TransferRow.STAMP_COUNT.set(values, ++count);
         }
-        int shift = STAMP_NUMBER_BITS * name.getCode();
+        int shift = StepStamps.NUMBER_BITS * name.getCode();
         TransferRow.STAMP_NUMBERS.set(
                 values,
-                (TransferRow.STAMP_NUMBERS.get(values) & ~(STAMP_NUMBER_MASK << shift)) | ((long) count << shift));
+                (TransferRow.STAMP_NUMBERS.get(values) & ~(StepStamps.NUMBER_MASK << shift)) | ((long) count << shift));
     }
 
     /** Returns the stamp of the recorded step with the lowest code. A reused credit can be older and recorded before it. */
@@ -249,7 +250,7 @@ public class TransferRecord {
         if (numbers == 0) {
             throw new IllegalStateException("transfer id=%s has no step".formatted(getId().toApiString()));
         }
-        int code = Long.numberOfTrailingZeros(numbers) / STAMP_NUMBER_BITS;
+        int code = Long.numberOfTrailingZeros(numbers) / StepStamps.NUMBER_BITS;
         return getStamp(getStampNumber(Step.Name.CODES.get(code)) - 1);
     }
 
@@ -311,7 +312,7 @@ public class TransferRecord {
                 getPayer(),
                 getPayee(),
                 getPayerParticipantId(),
-                hasOnlyPayeeHint(decoded) ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId(),
+                getReportedPayeeParticipantId(),
                 getAmount(),
                 getReportedFee(),
                 getCurrency(),
@@ -321,17 +322,37 @@ public class TransferRecord {
                 getDeadlineMillis(),
                 decoded.reference(),
                 decoded.refundOf(),
-                listSteps(),
+                StepStamps.listSteps(
+                        TransferRow.STAMP_NUMBERS.get(values), new Row(values, 0), TransferRow.getColumnCount(0)),
                 decoded.attributes(),
                 isApprovalRequested(ApprovalRole.PAYEE));
     }
 
+    /** Like {@link #toResponse}, as a {@link TransferResponseRow}. */
+    public final void writeResponse(ResponseRow target) {
+        TransferResponseRow.startRow(
+                target, TransferRow.STAMP_NUMBERS.get(values), values, TransferRow.getColumnCount(0), (int)
+                        TransferRow.STAMP_COUNT.get(values));
+        TransferResponseRow.setIdentity(target, shard, getSequence(), getKeyHash(), getKind());
+        TransferResponseRow.setDetails(
+                target, TransferRow.KEY_HIGH_BITS.get(values), TransferRow.KEY_LOW_BITS.get(values), details);
+        TransferResponseRow.setParties(
+                target, getPayer(), getPayee(), getPayerParticipantId(), getReportedPayeeParticipantId());
+        TransferResponseRow.setAmounts(target, getCurrencyNumber(), getAmount(), getReportedFee(), getCapturedAmount());
+        TransferResponseRow.setProgress(
+                target, getState(), getReason(), isApprovalRequested(ApprovalRole.PAYEE), getDeadlineMillis());
+    }
+
+    private int getReportedPayeeParticipantId() {
+        return hasOnlyPayeeHint() ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId();
+    }
+
     /** Returns whether this is a transfer that has not reached its payee, so that at most a gateway's hint names the payee's participant. */
-    private boolean hasOnlyPayeeHint(SagaDetails decoded) {
+    private boolean hasOnlyPayeeHint() {
         if (getKind() != TransferKind.TRANSFER
                 || hasStep(Step.Name.CREDIT)
                 || isApprovalRequested(ApprovalRole.PAYEE)
-                || decoded.attributes().group() != null) {
+                || (details != null && getDetails().attributes().group() != null)) {
             return false;
         }
         return switch (getReason()) {
@@ -341,27 +362,11 @@ public class TransferRecord {
     }
 
     private int getStampNumber(Step.Name name) {
-        return (int)
-                ((TransferRow.STAMP_NUMBERS.get(values) >>> (STAMP_NUMBER_BITS * name.getCode())) & STAMP_NUMBER_MASK);
+        return StepStamps.getNumber(TransferRow.STAMP_NUMBERS.get(values), name);
     }
 
     private Stamp getStamp(int index) {
         int column = TransferRow.getColumnCount(index);
         return Stamp.fromPackedOwner(values[column], values[column + 1]);
-    }
-
-    private List<Step> listSteps() {
-        int stepCount = 0;
-        for (Step.Name name : STEP_NAMES) {
-            stepCount += hasStep(name) ? 1 : 0;
-        }
-        var steps = new StepList.Builder(stepCount);
-        for (Step.Name name : STEP_NAMES) {
-            if (hasStep(name)) {
-                Stamp stamp = getStamp(getStampNumber(name) - 1);
-                steps.addStep(name, stamp.site(), stamp.epoch(), stamp.timeMillis());
-            }
-        }
-        return steps.build();
     }
 }

@@ -3,6 +3,8 @@ package io.sagaledger.engine.history;
 import io.sagaledger.codec.RowField;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.StepStamps;
 import java.util.List;
 
 /**
@@ -61,10 +63,9 @@ public final class TransferRow {
     /** Is stored, because it lets the payee's participant see a transfer that was never credited. */
     public static final RowField CREDIT_APPROVAL_REQUESTED = LAYOUT.addField(1);
 
-    /** Four bits per step code: 0 if the step is not recorded, and otherwise the number of its stamp, from 1. */
+    /** See {@link StepStamps}. */
     public static final RowField STAMP_NUMBERS = LAYOUT.addWorkingField(Long.SIZE);
 
-    static final int COLUMNS_PER_STAMP = 2;
     private static final int FIRST_STAMP_COLUMN = LAYOUT.getColumnCount();
 
     private TransferRow() {}
@@ -76,6 +77,6 @@ public final class TransferRow {
 
     /** Returns the width of a row with {@code stampCount} stamps. */
     public static int getColumnCount(int stampCount) {
-        return FIRST_STAMP_COLUMN + COLUMNS_PER_STAMP * stampCount;
+        return FIRST_STAMP_COLUMN + StepStamps.COLUMNS_PER_STAMP * stampCount;
     }
 }

@@ -6,7 +6,9 @@ import io.sagaledger.engine.table.RefundFilter;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferView;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.Sharding;
@@ -49,21 +51,28 @@ public final class RefundOriginals {
     public static ApplyResult detectRefunds(ApplyResult result, MachineState state, LongSupplier keyHash) {
         List<Loss> losses = state.losses.isEmpty() ? List.of() : state.losses.listByKeyHash(keyHash.getAsLong());
         RefundFilter filter = state.sagas.getRefundFilter();
+        if (result instanceof ApplyResult.ReadyRow ready
+                && findCreditId(new TransferResponseRow(ready.response()), losses, filter) == null) {
+            return result;
+        }
         return mapTransfer(result, transfer -> {
-            if (transfer.state() != TransferState.COMPLETED || transfer.payer() == 0 || transfer.payee() == 0) {
-                return transfer;
-            }
-            for (Loss loss : losses) {
-                if (loss.state() == Loss.State.RETRIED
-                        && loss.stateValue() == transfer.id().sequence()) {
-                    return new Response.RefundCandidate(
-                            transfer, loss.transfer().id());
-                }
-            }
-            return filter.mayHaveRefund(transfer.payer(), transfer.id().sequence())
-                    ? new Response.RefundCandidate(transfer, transfer.id())
-                    : transfer;
+            TransferId creditId = findCreditId(transfer, losses, filter);
+            return creditId == null ? transfer : new Response.RefundCandidate(transfer, creditId);
         });
+    }
+
+    /** Returns the id under which the payee's shard counts the refunds of {@code transfer}, or null if it has none. */
+    private static @Nullable TransferId findCreditId(TransferView transfer, List<Loss> losses, RefundFilter filter) {
+        if (transfer.state() != TransferState.COMPLETED || transfer.payer() == 0 || transfer.payee() == 0) {
+            return null;
+        }
+        TransferId id = transfer.id();
+        for (Loss loss : losses) {
+            if (loss.state() == Loss.State.RETRIED && loss.stateValue() == id.sequence()) {
+                return loss.transfer().id();
+            }
+        }
+        return filter.mayHaveRefund(transfer.payer(), id.sequence()) ? id : null;
     }
 
     /** What the apply thread knew of the credit {@code id}. */
@@ -92,6 +101,8 @@ public final class RefundOriginals {
                                         ? mapper.apply(transfer)
                                         : response));
             case ApplyResult.Ready(Response.Transfer transfer) -> new ApplyResult.Ready(mapper.apply(transfer));
+            case ApplyResult.ReadyRow ready ->
+                new ApplyResult.Ready(mapper.apply(new TransferResponseRow(ready.response()).toResponse()));
             default -> result;
         };
     }

@@ -32,6 +32,7 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.RecordTimeReader;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,6 +98,11 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public Response readResponse(ByteReader reader) {
         return ResponseCodec.readResponse(reader);
+    }
+
+    @Override
+    public Response decodeResponse(ResponseRow row) {
+        return ResponseCodec.decodeRow(row);
     }
 
     @Override

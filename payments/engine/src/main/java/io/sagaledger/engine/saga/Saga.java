@@ -16,11 +16,12 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Effect;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The working copy of a saga's row. {@link SagaTable} copies it in and out whole, and reuses one instance for the frequent commands. */
-public final class Saga extends TransferRecord {
+public final class Saga extends TransferRecord implements Effect.StateChange {
     /** The request that starts the saga, for the steps of its first commit. */
     public @Nullable Request request;
 
@@ -75,6 +76,16 @@ public final class Saga extends TransferRecord {
         startedByOperator = false;
         settledPayer = null;
         unheldAmount = 0;
+    }
+
+    @Override
+    public long getWaitKey() {
+        return getSequence();
+    }
+
+    @Override
+    public int getStateCode() {
+        return getState().getCode();
     }
 
     public SagaDefinition getDefinition() {

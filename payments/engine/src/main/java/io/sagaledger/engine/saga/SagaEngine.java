@@ -324,7 +324,7 @@ public final class SagaEngine {
             stepContext.legs().recordState(saga);
         }
         if (wasInFlight) {
-            context.emitEffect(new Effect.NotifyWaiter(saga.getSequence(), saga::toResponse));
+            context.emitEffect(saga);
         }
     }
 }

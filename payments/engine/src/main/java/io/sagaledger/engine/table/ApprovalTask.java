@@ -1,9 +1,9 @@
 package io.sagaledger.engine.table;
 
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.replica.machine.EndpointCall;

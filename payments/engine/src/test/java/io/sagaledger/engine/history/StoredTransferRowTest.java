@@ -6,6 +6,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;

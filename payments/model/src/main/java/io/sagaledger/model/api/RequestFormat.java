@@ -5,6 +5,7 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,12 @@ public final class RequestFormat implements RecordFormat<Request> {
     @Override
     public Request decodeRecord(int typeCode, Row row, ByteReader tail) {
         return (Request) getDecoder(typeCode).decoder().apply(row, tail);
+    }
+
+    @Override
+    public @Nullable Request createView(int typeCode, RowRecord record) {
+        var viewFactory = getDecoder(typeCode).viewFactory();
+        return viewFactory == null ? null : (Request) viewFactory.apply(record);
     }
 
     private RowDecoder<?> getDecoder(int code) {

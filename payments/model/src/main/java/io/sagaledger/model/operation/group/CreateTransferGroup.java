@@ -114,8 +114,8 @@ public record CreateTransferGroup(
     }
 
     @Override
-    public boolean isAnsweredIn(TransferState state) {
-        return true;
+    public int getAnsweredStateMask() {
+        return TransferState.ALL_MASK;
     }
 
     @Override

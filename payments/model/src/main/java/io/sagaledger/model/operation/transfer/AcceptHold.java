@@ -1,8 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
@@ -13,6 +12,8 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -20,7 +21,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
 /** The payee's participant accepts a hold; {@code amount} 0 captures all of it. */
-public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer {
+public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
     private static final int AMOUNT = LAYOUT.addColumn();
@@ -40,7 +41,7 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
                     Field.toMask(Field.ID),
                     Field.toMask(Field.AMOUNT),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(AcceptHold::parseFields))));
+                    RowHandler.copyParsed(AcceptHold::parseFields))));
 
     private static AcceptHold parseFields(RequestFields fields) {
         long amount = fields.getIntegerOrDefault(Field.AMOUNT, 1, RequestFields.MAX_INTEGER, 0);
@@ -53,10 +54,9 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        Row row = LAYOUT.createRow();
-        ID.setId(row, id);
-        row.set(AMOUNT, amount);
-        LAYOUT.writeRow(row, writer);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        ID.setId(target.getRow(), id);
+        target.set(AMOUNT, amount);
     }
 }

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -17,38 +18,23 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Starts a saga that debits {@code account}.
- *
- * @param hold whether the saga stops before the credit until it is decided
- * @param waitForOutcome false to answer after the first commit; not compared on a retry
- * @param currency what the sender states to be the currency of {@code account}
- * @param payeeHint the gateway's result of {@link FindPayee}; not compared on a retry
- */
-public record CreateTransfer(
-        long account,
-        PackedKey packedKey,
-        long payee,
-        long amount,
-        long timeoutMillis,
-        @Nullable String reference,
-        boolean hold,
-        boolean waitForOutcome,
-        @Nullable String currency,
-        TransferAttributes attributes,
-        Response.PayeeHint payeeHint)
-        implements Request.Payment {
+/** Starts a saga that debits {@link #account}. It is a view of its record, which may be a reused {@link RequestRow}. */
+public final class CreateTransfer implements Request.Payment, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int ACCOUNT = LAYOUT.addColumn();
     private static final int KEY_HIGH_BITS = LAYOUT.addFixedWidthColumn();
@@ -68,6 +54,8 @@ public record CreateTransfer(
     private static final int CURRENCY_FLAG = 16;
     private static final int ATTRIBUTES_FLAG = 32;
     private static final int PAYEE_HINT_FLAG = 64;
+    private static final int TAIL_FLAGS =
+            KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG;
 
     private static final long BODY_MASK = Field.toMask(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
@@ -80,7 +68,7 @@ public record CreateTransfer(
             WorkClass.NEW_WRITE,
             ShardKey.ACCOUNT,
             Idempotency.KEYED,
-            new RowDecoder<>(LAYOUT, CreateTransfer::readFields),
+            new RowDecoder<>(LAYOUT, CreateTransfer::readFields, CreateTransfer::new),
             List.of(
                     new ApiRoute(
                             "create_transfer",
@@ -88,19 +76,80 @@ public record CreateTransfer(
                             Field.toMask(Field.KEY, Field.WAIT),
                             BODY_MASK,
                             ResultShape.NEW_TRANSFER,
-                            ApiRoute.submitParsed(fields -> parseFields(fields, false))),
+                            createHandler(false)),
                     new ApiRoute(
                             "create_hold",
                             "POST /v1/holds",
                             Field.toMask(Field.KEY, Field.WAIT),
                             BODY_MASK | Field.VOIDABLE.getBit(),
                             ResultShape.NEW_TRANSFER,
-                            ApiRoute.submitParsed(fields -> parseFields(fields, true)))));
+                            createHandler(true))));
     public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
     public static final long MAX_TIMEOUT_MILLIS = 25_000;
     private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     public static final int MAX_REFERENCE_LENGTH = 255;
+
+    /**
+     * The fields that a plain transfer lacks.
+     *
+     * @param keyText null if the key is a UUID
+     * @param currency what the sender states to be the currency of its account
+     * @param payeeHint the gateway's result of {@link FindPayee}; not compared on a retry
+     */
+    private record Options(
+            @Nullable String keyText,
+            @Nullable String reference,
+            @Nullable String currency,
+            TransferAttributes attributes,
+            Response.PayeeHint payeeHint) {
+        static final Options NONE = new Options(null, null, null, TransferAttributes.NONE, Response.PayeeHint.NONE);
+
+        private int getFlags() {
+            return (keyText == null ? 0 : KEY_TEXT_FLAG)
+                    | (reference == null ? 0 : REFERENCE_FLAG)
+                    | (currency == null ? 0 : CURRENCY_FLAG)
+                    | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG)
+                    | (payeeHint.isPresent() ? PAYEE_HINT_FLAG : 0);
+        }
+
+        private void writeTo(ByteWriter tail) {
+            if (keyText != null) {
+                tail.writeString(keyText);
+            }
+            if (reference != null) {
+                tail.writeString(reference);
+            }
+            if (currency != null) {
+                tail.writeString(currency);
+            }
+            if (!attributes.isEmpty()) {
+                attributes.writeTo(tail);
+            }
+            if (payeeHint.isPresent()) {
+                payeeHint.writeFields(tail);
+            }
+        }
+
+        private static Options readFrom(ByteReader tail, int flags) {
+            return new Options(
+                    (flags & KEY_TEXT_FLAG) == 0 ? null : tail.readString(),
+                    (flags & REFERENCE_FLAG) == 0 ? null : tail.readString(),
+                    (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
+                    (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
+                    (flags & PAYEE_HINT_FLAG) == 0 ? Response.PayeeHint.NONE : Response.PayeeHint.readFields(tail));
+        }
+    }
+
+    /** The options that {@code tail} has under {@code flags}. */
+    private record DecodedTail(byte[] tail, int flags, Options options) {}
+
+    private final RowRecord record;
+    private @Nullable DecodedTail decodedTail;
+
+    private CreateTransfer(RowRecord record) {
+        this.record = record;
+    }
 
     public CreateTransfer(
             long account,
@@ -123,56 +172,126 @@ public record CreateTransfer(
             @Nullable String reference,
             boolean hold,
             boolean waitForOutcome) {
-        this(
-                account,
-                packedKey,
-                payee,
-                amount,
-                timeoutMillis,
-                reference,
+        this(new RowRecord(0, LAYOUT.getColumnCount()));
+        setTerms(record, account, packedKey, payee, amount, timeoutMillis);
+        setOptions(
+                record,
                 hold,
                 waitForOutcome,
-                null,
-                TransferAttributes.NONE,
-                Response.PayeeHint.NONE);
+                new Options(packedKey.text(), reference, null, TransferAttributes.NONE, Response.PayeeHint.NONE));
+    }
+
+    private static void setTerms(
+            RowRecord target, long account, PackedKey key, long payee, long amount, long timeoutMillis) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        target.set(ACCOUNT, account);
+        target.set(KEY_HIGH_BITS, key.highBits());
+        target.set(KEY_LOW_BITS, key.lowBits());
+        target.set(PAYEE, payee);
+        target.set(AMOUNT, amount);
+        target.set(TIMEOUT_MILLIS, timeoutMillis);
+    }
+
+    private static void setOptions(RowRecord target, boolean hold, boolean waitForOutcome, Options options) {
+        target.set(FLAGS, (hold ? HOLD_FLAG : 0) | (waitForOutcome ? WAIT_FLAG : 0) | options.getFlags());
+        if (options.getFlags() != 0) {
+            target.writeTail(options::writeTo);
+        }
     }
 
     public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
-        return new CreateTransfer(
-                account,
-                packedKey,
-                payee,
-                amount,
-                timeoutMillis,
-                reference,
-                hold,
-                waitForOutcome,
-                newCurrency,
-                newAttributes,
-                payeeHint);
+        return replaceOptions(new Options(packedKey().text(), reference(), newCurrency, newAttributes, payeeHint()));
     }
 
     public CreateTransfer withPayeeHint(Response.PayeeHint hint) {
-        return new CreateTransfer(
-                account,
-                packedKey,
-                payee,
-                amount,
-                timeoutMillis,
-                reference,
-                hold,
-                waitForOutcome,
-                currency,
-                attributes,
-                hint);
+        return replaceOptions(new Options(packedKey().text(), reference(), currency(), attributes(), hint));
+    }
+
+    private CreateTransfer replaceOptions(Options options) {
+        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+        setTerms(copy, account(), packedKey(), payee(), amount(), timeoutMillis());
+        setOptions(copy, hold(), waitForOutcome(), options);
+        return new CreateTransfer(copy);
+    }
+
+    @Override
+    public long account() {
+        return record.get(ACCOUNT);
+    }
+
+    @Override
+    public PackedKey packedKey() {
+        return new PackedKey(
+                record.get(KEY_HIGH_BITS),
+                record.get(KEY_LOW_BITS),
+                getOptions().keyText());
+    }
+
+    @Override
+    public long payee() {
+        return record.get(PAYEE);
+    }
+
+    public long amount() {
+        return record.get(AMOUNT);
+    }
+
+    public long timeoutMillis() {
+        return record.get(TIMEOUT_MILLIS);
+    }
+
+    /** Returns whether the saga stops before the credit until it is decided. */
+    public boolean hold() {
+        return (record.get(FLAGS) & HOLD_FLAG) != 0;
+    }
+
+    /** Returns false to answer after the first commit. It is not compared on a retry. */
+    public boolean waitForOutcome() {
+        return (record.get(FLAGS) & WAIT_FLAG) != 0;
+    }
+
+    public @Nullable String reference() {
+        return getOptions().reference();
+    }
+
+    public @Nullable String currency() {
+        return getOptions().currency();
+    }
+
+    public TransferAttributes attributes() {
+        return getOptions().attributes();
+    }
+
+    public Response.PayeeHint payeeHint() {
+        return getOptions().payeeHint();
+    }
+
+    private Options getOptions() {
+        int flags = record.getInt(FLAGS) & TAIL_FLAGS;
+        if (flags == 0) {
+            return Options.NONE;
+        }
+        DecodedTail decoded = decodedTail;
+        if (decoded == null || decoded.tail() != record.getTail() || decoded.flags() != flags) {
+            decoded = new DecodedTail(record.getTail(), flags, Options.readFrom(record.createTailReader(), flags));
+            decodedTail = decoded;
+        }
+        return decoded.options();
     }
 
     @Override
     public String key() {
-        return packedKey.toString();
+        return packedKey().toString();
     }
 
-    private static CreateTransfer parseFields(RequestFields fields, boolean hold) {
+    private static RowHandler createHandler(boolean hold) {
+        return (fields, target) -> {
+            parseFields(fields, hold, target);
+            return (CreateTransfer) target.viewRequest(RequestFormat.INSTANCE);
+        };
+    }
+
+    private static void parseFields(RequestFields fields, boolean hold, RowRecord target) {
         long payer = fields.getPositiveInteger(Field.PAYER);
         long payee = parsePayee(fields, payer);
         long amount = fields.getPositiveInteger(Field.AMOUNT);
@@ -180,18 +299,18 @@ public record CreateTransfer(
                 hold ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS) : parseTimeoutMillis(fields);
         String reference = parseReference(fields);
         boolean waitForOutcome = parseWaitForOutcome(fields);
-        return new CreateTransfer(
-                payer,
-                PackedKey.of(fields.getKeySpelling()),
-                payee,
-                amount,
-                timeoutMillis,
-                reference,
+        PackedKey key = PackedKey.of(fields.getKeySpelling());
+        setTerms(target, payer, key, payee, amount, timeoutMillis);
+        setOptions(
+                target,
                 hold,
                 waitForOutcome,
-                fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
-                TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
-                Response.PayeeHint.NONE);
+                new Options(
+                        key.text(),
+                        reference,
+                        fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
+                        TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
+                        Response.PayeeHint.NONE));
     }
 
     public static long parsePayee(RequestFields fields, long payer) {
@@ -216,20 +335,20 @@ public record CreateTransfer(
 
     @Override
     public boolean isRetryOf(Response.Transfer original) {
-        return original.kind() == (hold ? TransferKind.HOLD : TransferKind.TRANSFER)
+        return original.kind() == (hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
                 && original.attributes().group() == null
-                && payee == original.payee()
-                && amount == original.amount()
-                && timeoutMillis == original.getTimeoutMillis()
-                && Objects.equals(reference, original.reference())
-                && (currency == null || currency.equals(original.currency()))
-                && attributes.metadata().equals(original.metadata())
-                && attributes.voidable() == original.attributes().voidable();
+                && payee() == original.payee()
+                && amount() == original.amount()
+                && timeoutMillis() == original.getTimeoutMillis()
+                && Objects.equals(reference(), original.reference())
+                && (currency() == null || original.currency().equals(currency()))
+                && attributes().metadata().equals(original.metadata())
+                && attributes().voidable() == original.attributes().voidable();
     }
 
     @Override
-    public boolean isAnsweredIn(TransferState state) {
-        return !waitForOutcome || state.isTerminal() || state == TransferState.HELD;
+    public int getAnsweredStateMask() {
+        return waitForOutcome() ? TransferState.TERMINAL_MASK | TransferState.HELD.getBit() : TransferState.ALL_MASK;
     }
 
     @Override
@@ -243,68 +362,48 @@ public record CreateTransfer(
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        String keyText = packedKey.text();
-        Row row = LAYOUT.createRow();
-        row.set(ACCOUNT, account);
-        row.set(KEY_HIGH_BITS, packedKey.highBits());
-        row.set(KEY_LOW_BITS, packedKey.lowBits());
-        row.set(PAYEE, payee);
-        row.set(AMOUNT, amount);
-        row.set(TIMEOUT_MILLIS, timeoutMillis);
-        row.set(
-                FLAGS,
-                (hold ? HOLD_FLAG : 0)
-                        | (waitForOutcome ? WAIT_FLAG : 0)
-                        | (keyText == null ? 0 : KEY_TEXT_FLAG)
-                        | (reference == null ? 0 : REFERENCE_FLAG)
-                        | (currency == null ? 0 : CURRENCY_FLAG)
-                        | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG)
-                        | (payeeHint.isPresent() ? PAYEE_HINT_FLAG : 0));
-        LAYOUT.writeRow(row, writer);
-        if (keyText != null) {
-            writer.writeString(keyText);
-        }
-        if (reference != null) {
-            writer.writeString(reference);
-        }
-        if (currency != null) {
-            writer.writeString(currency);
-        }
-        if (!attributes.isEmpty()) {
-            attributes.writeTo(writer);
-        }
-        if (payeeHint.isPresent()) {
-            payeeHint.writeFields(writer);
-        }
+    public void copyTo(RowRecord target) {
+        target.copyBodyFrom(record);
     }
 
     private static CreateTransfer readFields(Row row, ByteReader tail) {
-        int flags = row.getInt(FLAGS);
-        return new CreateTransfer(
-                row.get(ACCOUNT),
-                new PackedKey(
-                        row.get(KEY_HIGH_BITS),
-                        row.get(KEY_LOW_BITS),
-                        (flags & KEY_TEXT_FLAG) == 0 ? null : tail.readString()),
-                row.get(PAYEE),
-                row.get(AMOUNT),
-                row.get(TIMEOUT_MILLIS),
-                (flags & REFERENCE_FLAG) == 0 ? null : tail.readString(),
-                (flags & HOLD_FLAG) != 0,
-                (flags & WAIT_FLAG) != 0,
-                (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
-                (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
-                (flags & PAYEE_HINT_FLAG) == 0 ? Response.PayeeHint.NONE : Response.PayeeHint.readFields(tail));
+        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+        copy.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        for (int column = 0; column < LAYOUT.getColumnCount(); column++) {
+            copy.set(column, row.get(column));
+        }
+        copy.readTail(tail, tail.getRemaining());
+        var request = new CreateTransfer(copy);
+        // A malformed tail must fail here, not when the request is applied.
+        var _ = request.getOptions();
+        return request;
     }
 
     @Override
     public int getWeight() {
-        return TransferWeights.computeWeight(packedKey.text(), reference, attributes.metadata());
+        return TransferWeights.computeWeight(
+                getOptions().keyText(), reference(), attributes().metadata());
     }
 
     @Override
     public boolean reportsDuration() {
-        return !hold;
+        return !hold();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof CreateTransfer transfer && record.hasEqualBody(transfer.record);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(account(), packedKey());
+    }
+
+    @Override
+    public String toString() {
+        return "CreateTransfer[account=%d, key=%s, payee=%d, amount=%d, timeoutMillis=%d, hold=%b, waitForOutcome=%b, %s]"
+                .formatted(
+                        account(), key(), payee(), amount(), timeoutMillis(), hold(), waitForOutcome(), getOptions());
     }
 }

@@ -1,9 +1,12 @@
 package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
@@ -11,6 +14,10 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -19,7 +26,15 @@ import java.util.List;
 
 /** Like {@link GetTransfer}, for the transfer of a key that has not expired. In a batch, it is {@code get_transfer} without an id. */
 public record FindTransfer(long account, PackedKey packedKey, boolean confirmed, boolean detectsRefunds)
-        implements Request.ForKey {
+        implements Request.ForKey, RowOperation {
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int ACCOUNT = LAYOUT.addColumn();
+    private static final int KEY_HIGH_BITS = LAYOUT.addFixedWidthColumn();
+    private static final int KEY_LOW_BITS = LAYOUT.addFixedWidthColumn();
+    private static final int CONFIRMED = LAYOUT.addColumn();
+    private static final int DETECTS_REFUNDS = LAYOUT.addColumn();
+
     public static final OperationSpec<FindTransfer> SPEC = new OperationSpec<>(
             18,
             FeatureLevel.LEVEL_1,
@@ -28,14 +43,14 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
             WorkClass.READ,
             ShardKey.ACCOUNT,
             Idempotency.NATURAL,
-            FindTransfer::readFields,
+            new RowDecoder<>(LAYOUT, FindTransfer::readFields),
             List.of(new ApiRoute(
                     null,
                     "GET /v1/transfers",
                     Field.toMask(Field.PAYER, Field.KEY, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.STORED_OBJECT,
-                    (fields, call) -> TransferReadCall.readTransfer(parseFields(fields), call))));
+                    RowHandler.copyParsed(FindTransfer::parseFields))));
 
     /** Keys expire in log time. A shorter delay would cost an idle shard an entry for nearly every lookup. */
     public static final long MAX_EXPIRY_DELAY_MILLIS = 10_000;
@@ -73,15 +88,30 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        writer.writeVarLong(account);
-        packedKey.writeTo(writer);
-        writer.writeBoolean(confirmed);
-        writer.writeBoolean(detectsRefunds);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        target.set(ACCOUNT, account);
+        target.set(KEY_HIGH_BITS, packedKey.highBits());
+        target.set(KEY_LOW_BITS, packedKey.lowBits());
+        target.set(CONFIRMED, confirmed ? 1 : 0);
+        target.set(DETECTS_REFUNDS, detectsRefunds ? 1 : 0);
+        String keyText = packedKey.text();
+        if (keyText != null) {
+            target.writeTail(tail -> tail.writeString(keyText));
+        }
     }
 
-    private static FindTransfer readFields(ByteReader reader) {
+    @Override
+    public void continueCall(Response response, RouteCall call) {
+        TransferReadCall.addRefundedAmount(response, confirmed, call, call::sendView);
+    }
+
+    private static FindTransfer readFields(Row row, ByteReader tail) {
         return new FindTransfer(
-                reader.readVarLong(), PackedKey.readFrom(reader), reader.readBoolean(), reader.readBoolean());
+                row.get(ACCOUNT),
+                new PackedKey(
+                        row.get(KEY_HIGH_BITS), row.get(KEY_LOW_BITS), tail.hasRemaining() ? tail.readString() : null),
+                row.get(CONFIRMED) != 0,
+                row.get(DETECTS_REFUNDS) != 0);
     }
 }

@@ -1,7 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -12,6 +12,10 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -23,7 +27,14 @@ import java.util.List;
  *
  * @param detectsRefunds whether a transfer that may have refunds is answered as a {@link Response.RefundCandidate}
  */
-public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefunds) implements Request.ForTransfer {
+public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefunds)
+        implements Request.ForTransfer, RowOperation {
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final IdColumns ID = IdColumns.addTo(LAYOUT);
+    private static final int CONFIRMED = LAYOUT.addColumn();
+    private static final int DETECTS_REFUNDS = LAYOUT.addColumn();
+
     public static final OperationSpec<GetTransfer> SPEC = new OperationSpec<>(
             17,
             FeatureLevel.LEVEL_1,
@@ -32,14 +43,16 @@ public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefun
             WorkClass.READ,
             ShardKey.TRANSFER,
             Idempotency.NATURAL,
-            GetTransfer::readFields,
+            new RowDecoder<>(
+                    LAYOUT,
+                    (row, _) -> new GetTransfer(ID.getId(row), row.get(CONFIRMED) != 0, row.get(DETECTS_REFUNDS) != 0)),
             List.of(new ApiRoute(
                     "get_transfer",
                     "GET /v1/transfers/{id}",
                     Field.toMask(Field.ID, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.STORED_OBJECT,
-                    (fields, call) -> TransferReadCall.readTransfer(parseFields(fields), call))));
+                    RowHandler.copyParsed(GetTransfer::parseFields))));
 
     public GetTransfer(TransferId id, boolean confirmed) {
         this(id, confirmed, false);
@@ -56,13 +69,15 @@ public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefun
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        id.writeTo(writer);
-        writer.writeBoolean(confirmed);
-        writer.writeBoolean(detectsRefunds);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        ID.setId(target.getRow(), id);
+        target.set(CONFIRMED, confirmed ? 1 : 0);
+        target.set(DETECTS_REFUNDS, detectsRefunds ? 1 : 0);
     }
 
-    private static GetTransfer readFields(ByteReader reader) {
-        return new GetTransfer(TransferId.readFrom(reader), reader.readBoolean(), reader.readBoolean());
+    @Override
+    public void continueCall(Response response, RouteCall call) {
+        TransferReadCall.addRefundedAmount(response, confirmed, call, call::sendView);
     }
 }

@@ -1,7 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
@@ -11,6 +11,8 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -19,7 +21,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The payee's participant rejects a hold. */
-public record RejectHold(TransferId id, @Nullable String reasonCode) implements Request.ForTransfer {
+public record RejectHold(TransferId id, @Nullable String reasonCode) implements Request.ForTransfer, RowOperation {
     public static final OperationSpec<RejectHold> SPEC = new OperationSpec<>(
             61,
             FeatureLevel.LEVEL_3,
@@ -35,7 +37,7 @@ public record RejectHold(TransferId id, @Nullable String reasonCode) implements 
                     Field.toMask(Field.ID),
                     Field.toMask(Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(RejectHold::parseFields))));
+                    RowHandler.copyParsed(RejectHold::parseFields))));
 
     public RejectHold(TransferId id) {
         this(id, null);
@@ -51,9 +53,12 @@ public record RejectHold(TransferId id, @Nullable String reasonCode) implements 
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        id.writeTo(writer);
-        writer.writeNullableString(reasonCode);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), 0);
+        target.writeTail(tail -> {
+            id.writeTo(tail);
+            tail.writeNullableString(reasonCode);
+        });
     }
 
     private static RejectHold readFields(ByteReader reader) {

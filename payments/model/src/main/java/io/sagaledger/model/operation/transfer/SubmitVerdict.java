@@ -1,9 +1,9 @@
 package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
@@ -15,6 +15,8 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowHandler;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -33,7 +35,7 @@ public record SubmitVerdict(
         ApprovalRole role,
         boolean approved,
         long epoch,
-        @Nullable String reasonCode) implements Request.ForTransfer {
+        @Nullable String reasonCode) implements Request.ForTransfer, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
     private static final int ROLE = LAYOUT.addColumn();
@@ -56,7 +58,7 @@ public record SubmitVerdict(
                     Field.toMask(Field.ID),
                     Field.toMask(Field.APPROVED, Field.EPOCH, Field.TYPE, Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(SubmitVerdict::parseFields))));
+                    RowHandler.copyParsed(SubmitVerdict::parseFields))));
 
     /** Creates the verdict of the payer's participant. */
     public SubmitVerdict(TransferId id, boolean approved, long epoch) {
@@ -83,16 +85,15 @@ public record SubmitVerdict(
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        Row row = LAYOUT.createRow();
-        ID.setId(row, id);
-        row.set(ROLE, role.getCode());
-        row.set(HAS_REASON_CODE, reasonCode == null ? 0 : 1);
-        row.set(APPROVED, approved ? 1 : 0);
-        row.set(EPOCH, epoch);
-        LAYOUT.writeRow(row, writer);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        ID.setId(target.getRow(), id);
+        target.set(ROLE, role.getCode());
+        target.set(HAS_REASON_CODE, reasonCode == null ? 0 : 1);
+        target.set(APPROVED, approved ? 1 : 0);
+        target.set(EPOCH, epoch);
         if (reasonCode != null) {
-            writer.writeString(reasonCode);
+            target.writeTail(tail -> tail.writeString(reasonCode));
         }
     }
 

@@ -13,22 +13,22 @@ public final class TransferReadCall {
     private TransferReadCall() {}
 
     /** {@code read} is a {@link GetTransfer} or a {@link FindTransfer} that detects refunds. */
-    public static void readTransfer(Request read, RouteCall call) {
-        readTransfer(read, call, call::sendView);
+    public static void readTransfer(Request read, RouteCall call, Consumer<View> callback) {
+        call.submitRequest(
+                call.getPrincipal(), read, response -> addRefundedAmount(response, read.confirmed(), call, callback));
     }
 
-    public static void readTransfer(Request read, RouteCall call, Consumer<View> callback) {
-        call.submitRequest(call.getPrincipal(), read, response -> {
-            if (response instanceof Response.RefundCandidate(Response.Transfer transfer, TransferId creditId)) {
-                call.submitRequest(
-                        call.getPrincipal(),
-                        new GetRefundedAmount(
-                                transfer.payee(), creditId, GetRefundTotal.getCreditMillis(transfer), read.confirmed()),
-                        total -> callback.accept(createView(transfer, total, read.confirmed())));
-            } else {
-                callback.accept(response);
-            }
-        });
+    /** Continues after the first read has got {@code response}. */
+    static void addRefundedAmount(Response response, boolean confirmed, RouteCall call, Consumer<View> callback) {
+        if (response instanceof Response.RefundCandidate(Response.Transfer transfer, TransferId creditId)) {
+            call.submitRequest(
+                    call.getPrincipal(),
+                    new GetRefundedAmount(
+                            transfer.payee(), creditId, GetRefundTotal.getCreditMillis(transfer), confirmed),
+                    total -> callback.accept(createView(transfer, total, confirmed)));
+        } else {
+            callback.accept(response);
+        }
     }
 
     /** A local read shows the outcome even if the payee's shard fails. A total that retention has deleted is unknown in any read. */

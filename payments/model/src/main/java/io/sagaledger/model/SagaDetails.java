@@ -1,10 +1,7 @@
-package io.sagaledger.engine.history;
+package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.PackedKey;
-import io.sagaledger.model.TransferAttributes;
-import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
 
 /** The variable-length fields of a saga. They stay encoded unless a client reads the saga. */
@@ -16,7 +13,7 @@ public record SagaDetails(
         this(key, reference, refundOf, TransferAttributes.NONE);
     }
 
-    /** Returns whether there is only a key that is a UUID, which a {@link TransferRow} holds. */
+    /** Returns whether there is only a key that is a UUID, which the row of a transfer holds. */
     public boolean fitsInRow() {
         return key.text() == null && reference == null && refundOf == null && attributes.isEmpty();
     }

@@ -1,0 +1,23 @@
+package io.sagaledger.gateway.operation;
+
+import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.json.Result;
+import io.sagaledger.replica.machine.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** A single HTTP request or a batch: what all of its operations have in common. Confined to one event loop. */
+public interface OperationSource {
+    Exchange getExchange();
+
+    Principal getPrincipal();
+
+    ParticipantQueue getQueue();
+
+    /** Returns what repeats the refused requests of operations that can wait, or null if none can. */
+    default @Nullable RetryingSubmitter getRetries() {
+        return null;
+    }
+
+    /** Ends the operation that started with {@code index} and {@code reservedBytes}. {@code result} is valid only during this call. */
+    void onResult(long index, long reservedBytes, Result result);
+}
