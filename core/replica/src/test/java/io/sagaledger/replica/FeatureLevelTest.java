@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
     /** The command and its length, one record, the column mask, the type code 0x7e in ZigZag form, the request id, and no row. */
-    private static final String BLOCK_OF_ONE_WRITE = "17..0109fc01(..){1,10}00";
+    private static final String BLOCK_OF_ONE_WRITE = "17..010b0202(..){1,10}0007";
 
     /** The request id 9 and the code of the refusal. */
     private static final String REFUSAL_AS_UNDECODABLE = "0900000000000000" + "06";
@@ -161,7 +161,7 @@ class FeatureLevelTest {
 
         receiveMessage(host, MessageType.CALL, message -> {
             message.writeLong(9);
-            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(6)).writeTo(message);
+            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(6, 126)).writeTo(message);
         });
 
         assertThat(frames)
@@ -208,7 +208,11 @@ class FeatureLevelTest {
     }
 
     /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */
-    private record WriteOfLevel(int level) implements SingleShardRequest {
+    private record WriteOfLevel(int level, int typeCode) implements SingleShardRequest {
+        WriteOfLevel(int level) {
+            this(level, 1);
+        }
+
         @Override
         public int getMinFeatureLevel() {
             return level;
@@ -221,7 +225,8 @@ class FeatureLevelTest {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.endRecord(writer.beginRecord(0x7e));
+            writer.writeByte(typeCode);
+            writer.writeBytes(new byte[] {7});
         }
     }
 

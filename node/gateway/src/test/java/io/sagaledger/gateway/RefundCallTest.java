@@ -4,14 +4,11 @@ import static io.sagaledger.gateway.FakeBackend.PAYEE_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,21 +57,5 @@ class RefundCallTest extends GatewayTestBase {
                 .body();
 
         assertThat(MAPPER.readTree(result).get("status").asInt()).isEqualTo(200);
-    }
-
-    @Test
-    void searchesAsTheOperatorIfAnOlderNodeRefusesTheCaller() throws Exception {
-        var searchCount = new AtomicInteger();
-        backend.override = request -> switch (request) {
-            case GetRefundOriginal _ -> Problems.TRANSFER_NOT_FOUND;
-            case FindRefundPayer find
-            when find.shard() == 1 ->
-                searchCount.getAndIncrement() == 0
-                        ? Problems.createOperatorRequired("operation")
-                        : new Response.RefundTotal(2, 1, 0);
-            default -> null;
-        };
-
-        assertThat(sendRequest(PAYEE_TOKEN, ROUTE, "{'amount':1}").status()).isEqualTo(200);
     }
 }

@@ -9,7 +9,9 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineStatistics;
+import io.sagaledger.replica.machine.RequestRow;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -35,8 +37,34 @@ class ProtocolCodecTest {
         assertThat(Operations.readRequest(reader))
                 .hasSameClassAs(request)
                 .usingRecursiveComparison()
+                .withEqualsForType(CreateTransfer::equals, CreateTransfer.class)
                 .isEqualTo(request);
         assertThat(reader.hasRemaining()).isFalse();
+    }
+
+    @Property
+    void showsTheFieldsOfATransferThroughAReusedRow(@ForAll Random random) throws ReflectiveOperationException {
+        var row = new RequestRow();
+        for (int count = 0; count < 3; count++) {
+            var expected = (TransferFields) generateValue(TransferFields.class, random);
+            row.setBody(expected.toRequest(), RequestFormat.INSTANCE);
+
+            var view = (CreateTransfer) row.viewRequest(RequestFormat.INSTANCE);
+
+            assertThat(new TransferFields(
+                            view.account(),
+                            view.packedKey(),
+                            view.payee(),
+                            view.amount(),
+                            view.timeoutMillis(),
+                            view.reference(),
+                            view.hold(),
+                            view.waitForOutcome(),
+                            view.currency(),
+                            view.attributes(),
+                            view.payeeHint()))
+                    .isEqualTo(expected);
+        }
     }
 
     @Property
@@ -64,6 +92,30 @@ class ProtocolCodecTest {
         assertThatThrownBy(() -> RequestFormat.INSTANCE.getLayout(255))
                 .isInstanceOf(MalformedDataException.class)
                 .hasMessageContaining("code=255 is not a known operation");
+    }
+
+    /** The fields of a {@link CreateTransfer}, which is a view of a row. */
+    record TransferFields(
+            long account,
+            PackedKey packedKey,
+            long payee,
+            long amount,
+            long timeoutMillis,
+            @Nullable String reference,
+            boolean hold,
+            boolean waitForOutcome,
+            @Nullable String currency,
+            TransferAttributes attributes,
+            Response.PayeeHint payeeHint) {
+        TransferFields {
+            payeeHint = payeeHint.isPresent() ? payeeHint : Response.PayeeHint.NONE;
+        }
+
+        CreateTransfer toRequest() {
+            return new CreateTransfer(account, packedKey, payee, amount, timeoutMillis, reference, hold, waitForOutcome)
+                    .withOptions(currency, attributes)
+                    .withPayeeHint(payeeHint);
+        }
     }
 
     private static void decodeCorrupted(byte[] bytes, Random random, Consumer<ByteReader> decoder) {
@@ -126,6 +178,9 @@ class ProtocolCodecTest {
                     .toList();
             return generateInstance(specs.get(random.nextInt(specs.size())).type(), random);
         }
+        if (type == CreateTransfer.class) {
+            return ((TransferFields) generateInstance(TransferFields.class, random)).toRequest();
+        }
         if (type.isSealed()) {
             return generateInstance(
                     type.getPermittedSubclasses()[random.nextInt(type.getPermittedSubclasses().length)], random);
@@ -138,7 +193,7 @@ class ProtocolCodecTest {
         Class<?>[] componentTypes = Arrays.stream(type.getRecordComponents())
                 .map(RecordComponent::getType)
                 .toArray(Class<?>[]::new);
-        Object instance = type.getConstructor(componentTypes).newInstance(arguments.toArray());
+        Object instance = type.getDeclaredConstructor(componentTypes).newInstance(arguments.toArray());
         return instance instanceof Settings settings ? rebuildParticipantIndexes(settings) : instance;
     }
 

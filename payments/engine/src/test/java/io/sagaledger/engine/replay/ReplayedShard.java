@@ -12,6 +12,7 @@ import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.ListAccounts;
@@ -173,7 +174,9 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
                 .apply(null));
         description.add(machine.executeRead(Principal.OPERATOR, new ListHolds(shard, 0, 1_000, 0, null, true)));
         for (long account = 1; account <= MAX_PAYING_ACCOUNT; account++) {
-            description.add(machine.executeRead(Principal.OPERATOR, new GetAccount(account, true)));
+            ApplyResult result = machine.executeRead(Principal.OPERATOR, new GetAccount(account, true));
+            description.add(
+                    result instanceof ApplyResult.ReadyRow ready ? ResponseCodec.decodeRow(ready.response()) : result);
         }
         return description;
     }

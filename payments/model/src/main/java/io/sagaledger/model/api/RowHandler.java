@@ -4,7 +4,6 @@ import io.sagaledger.replica.machine.RequestRow;
 import java.util.function.Function;
 
 /** The handler of a route that submits one {@link RowOperation}. */
-@FunctionalInterface
 public interface RowHandler extends ApiRoute.Handler {
     /** Validates {@code fields}, and puts the body of the request in {@code target}. The result may be a view of that. */
     RowOperation parseRow(RequestFields fields, RequestRow target);
