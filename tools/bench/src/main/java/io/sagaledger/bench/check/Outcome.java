@@ -19,7 +19,7 @@ public record Outcome(Observation observation, int idHash) {
         return new Outcome(Observation.fromState(result.state), result.transferId.hashCode() & ID_HASH_MASK);
     }
 
-    static Outcome fromBits(int bits) {
+    public static Outcome fromBits(int bits) {
         return new Outcome(OBSERVATIONS[bits >>> ID_HASH_BITS], bits & ID_HASH_MASK);
     }
 
@@ -41,7 +41,7 @@ public record Outcome(Observation observation, int idHash) {
         };
     }
 
-    int toBits() {
+    public int toBits() {
         return (observation.ordinal() << ID_HASH_BITS) | idHash;
     }
 }

@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps one chunked {@code POST /v1/batch} open, and streams request and result lines over it. */
@@ -32,7 +31,6 @@ final class BatchConnection extends Connection {
     private final JsonBuffer output = new JsonBuffer();
     private final BatchLineEncoder encoder = new BatchLineEncoder(output);
     private final JsonLineReader input = new JsonLineReader();
-    private final List<Result> results = new ArrayList<>();
 
     BatchConnection(Node node, ClientConfig config, boolean keepRawBody, Listener listener) {
         super(node, listener);
@@ -80,14 +78,8 @@ final class BatchConnection extends Connection {
 
     private void readContent(ByteBuf content) throws IOException {
         input.appendBytes(content);
-        long nowNanos = System.nanoTime();
-        results.clear();
         while (input.hasNextLine()) {
-            results.add(ResultParser.readBatchLine(input, keepRawBody));
-        }
-        prefetchOperations(results);
-        for (Result result : results) {
-            deliverResult(result.batchIndex, result, nowNanos);
+            queueResult(ResultParser.readBatchLine(input, keepRawBody));
         }
     }
 

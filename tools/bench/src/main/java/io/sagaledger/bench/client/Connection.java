@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ abstract class Connection {
     private final Node node;
     private final Listener listener;
     private final OutstandingTable outstanding = new OutstandingTable();
+    private final List<Result> queuedResults = new ArrayList<>();
     private @Nullable Channel channel;
     /** Keeps the compiler from removing the loads of {@link #prefetchOperations}. */
     @SuppressWarnings("unused")
@@ -109,6 +111,7 @@ abstract class Connection {
     }
 
     final void close() {
+        deliverQueuedResults();
         closed = true;
         NodeChannels.closeChannel(channel);
         long nowNanos = System.nanoTime();
@@ -120,12 +123,29 @@ abstract class Connection {
         }
     }
 
-    /** An operation has left the CPU caches when its result arrives. In a short loop, the cache misses overlap. */
-    final void prefetchOperations(List<Result> results) {
+    /** Keeps {@code result}, whose {@code batchIndex} is its operation's position on this connection, for {@link #deliverQueuedResults}. */
+    final void queueResult(Result result) {
+        queuedResults.add(result);
+    }
+
+    final void deliverQueuedResults() {
+        prefetchOperations();
+        long nowNanos = System.nanoTime();
+        try {
+            for (Result result : queuedResults) {
+                deliverResult(result.batchIndex, result, nowNanos);
+            }
+        } finally {
+            queuedResults.clear();
+        }
+    }
+
+    /** An operation has left the CPU caches when its result arrives. In a short loop without a virtual call, the cache misses overlap. */
+    private void prefetchOperations() {
         long checksum = 0;
-        for (int index = 0; index < results.size(); index++) {
-            Operation operation = outstanding.findOperation(results.get(index).batchIndex);
-            checksum += operation == null ? 0 : operation.prefetchState();
+        for (int index = 0; index < queuedResults.size(); index++) {
+            Operation operation = outstanding.findOperation(queuedResults.get(index).batchIndex);
+            checksum += operation == null ? 0 : operation.attemptStartNanos;
         }
         prefetchSink = checksum;
     }
@@ -154,6 +174,11 @@ abstract class Connection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             connected = true;
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            deliverQueuedResults();
         }
 
         @Override

@@ -11,8 +11,10 @@ import java.util.Queue;
 
 /** A connection on which each operation, or each small batch of them, is an HTTP request of its own. */
 abstract class ExchangeConnection extends Connection {
+    record BufferedRequest(HttpExchange exchange, List<? extends Operation> operations) {}
+
     /** The requests that are not written yet. */
-    final Queue<HttpExchange> bufferedExchanges = new ArrayDeque<>();
+    final Queue<BufferedRequest> bufferedRequests = new ArrayDeque<>();
 
     final HttpRequestBuilder requestBuilder = new HttpRequestBuilder();
     final AsciiString authority;
@@ -30,17 +32,17 @@ abstract class ExchangeConnection extends Connection {
 
     @Override
     final void bufferRequest(long index, Operation operation) {
-        bufferedExchanges.add(new HttpExchange(index, List.of(operation), false));
+        bufferedRequests.add(new BufferedRequest(new HttpExchange(index, 0), List.of(operation)));
     }
 
     @Override
     final void bufferBatch(long firstIndex, List<? extends Operation> operations) {
-        bufferedExchanges.add(new HttpExchange(firstIndex, operations, true));
+        bufferedRequests.add(new BufferedRequest(new HttpExchange(firstIndex, operations.size()), operations));
     }
 
     @Override
     final boolean hasBufferedRequests() {
-        return !bufferedExchanges.isEmpty();
+        return !bufferedRequests.isEmpty();
     }
 
     /** Delivers the results that {@code content} completes. The refusal of a whole batch is the result of each of its lines. */
@@ -49,25 +51,31 @@ abstract class ExchangeConnection extends Connection {
             input.appendBytes(Unpooled.wrappedBuffer(exchange.unreadBytes));
         }
         input.appendBytes(content);
-        long nowNanos = System.nanoTime();
         if (exchange.isBatch() && exchange.status == Result.OK) {
             while (input.hasNextLine()) {
                 Result result = ResultParser.readBatchLine(input, keepRawBody);
-                boolean inRange = result.batchIndex >= 0
-                        && result.batchIndex < exchange.getOperations().size();
-                deliverResult(inRange ? exchange.firstIndex + result.batchIndex : -1, result, nowNanos);
+                boolean inRange = result.batchIndex >= 0 && result.batchIndex < exchange.lineCount;
+                result.batchIndex = inRange ? exchange.firstIndex + result.batchIndex : -1;
+                queueResult(result);
             }
             if (last) {
-                deliverToAll(exchange, new Result(), nowNanos);
+                deliverToAll(exchange, new Result());
             }
+        } else if (last && exchange.isBatch()) {
+            deliverToAll(exchange, ResultParser.readResponse(exchange.status, input, keepRawBody));
         } else if (last) {
-            deliverToAll(exchange, ResultParser.readResponse(exchange.status, input, keepRawBody), nowNanos);
+            Result result = ResultParser.readResponse(exchange.status, input, keepRawBody);
+            result.batchIndex = exchange.firstIndex;
+            queueResult(result);
         }
         exchange.unreadBytes = input.drainUnreadBytes();
     }
 
-    final void deliverToAll(HttpExchange exchange, Result result, long nowNanos) {
-        for (int offset = 0; offset < exchange.getOperations().size(); offset++) {
+    /** {@link Result#NO_RESPONSE} reaches only the operations that have no result yet. */
+    final void deliverToAll(HttpExchange exchange, Result result) {
+        deliverQueuedResults();
+        long nowNanos = System.nanoTime();
+        for (int offset = 0; offset < Math.max(1, exchange.lineCount); offset++) {
             deliverResult(exchange.firstIndex + offset, result, nowNanos);
         }
     }

@@ -43,8 +43,9 @@ final class Http1Connection extends ExchangeConnection {
 
     @Override
     void writeBufferedRequests(Channel connectedChannel) {
-        exchange = bufferedExchanges.remove();
-        requestBuilder.buildRequest(exchange);
+        BufferedRequest buffered = bufferedRequests.remove();
+        exchange = buffered.exchange();
+        requestBuilder.buildRequest(buffered);
         var request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 requestBuilder.getMethod(),

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
@@ -19,10 +20,9 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The client side of HTTP/2 for small requests, on Netty's frame reader and HPACK encoder. It keeps one map entry per open stream, and
+ * The client side of HTTP/2 for small requests, on Netty's frame reader and HPACK encoder. It keeps no state for a single request until its response starts, and
  * writes all requests of a flush to one buffer. Netty's connection handler made the generator slower than the nodes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -57,6 +57,7 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
     /** 0 until the server's settings arrive. */
     private long maxStreamCount;
 
+    private long openStreamCount;
     private long sendWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int unacknowledgedBytes;
 
@@ -66,7 +67,7 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
 
     /** Returns whether the server's limits allow another request. */
     boolean canOpenStream() {
-        return exchangesByStream.size() < maxStreamCount && sendWindowBytes >= MAX_FRAME_BYTES;
+        return openStreamCount < maxStreamCount && sendWindowBytes >= MAX_FRAME_BYTES;
     }
 
     /** Drains {@code body}, which may be empty. Call {@link #drainRequests} before the channel reads again. */
@@ -87,7 +88,10 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
             Http2CodecUtil.writeFrameHeader(requestFrames, bodyLength, Http2FrameTypes.DATA, END_STREAM, streamId);
             body.drainTo(requestFrames);
         }
-        exchangesByStream.put(streamId, exchange);
+        if (exchange.isBatch()) {
+            exchangesByStream.put(streamId, exchange);
+        }
+        openStreamCount++;
         sendWindowBytes -= bodyLength;
     }
 
@@ -115,8 +119,16 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
         reader.readFrame(context, input, frameListener);
     }
 
-    private @Nullable HttpExchange findExchange(int streamId, boolean endOfStream) {
-        return endOfStream ? exchangesByStream.remove(streamId) : exchangesByStream.get(streamId);
+    private HttpExchange findExchange(int streamId, boolean endOfStream) {
+        HttpExchange exchange = endOfStream ? exchangesByStream.remove(streamId) : exchangesByStream.get(streamId);
+        openStreamCount -= endOfStream ? 1 : 0;
+        if (exchange == null) {
+            exchange = new HttpExchange(streamId / 2, 0);
+            if (!endOfStream) {
+                exchangesByStream.put(streamId, exchange);
+            }
+        }
+        return exchange;
     }
 
     private final class FrameListener extends Http2FrameAdapter {
@@ -146,11 +158,9 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) {
             HttpExchange exchange = findExchange(streamId, endOfStream);
-            if (exchange != null) {
-                exchange.status = HttpResponseStatus.parseLine(headers.status()).code();
-                if (endOfStream) {
-                    listener.onContent(exchange, Unpooled.EMPTY_BUFFER, true);
-                }
+            exchange.status = HttpResponseStatus.parseLine(headers.status()).code();
+            if (endOfStream) {
+                listener.onContent(exchange, Unpooled.EMPTY_BUFFER, true);
             }
         }
 
@@ -164,18 +174,15 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
                 context.flush();
                 unacknowledgedBytes = 0;
             }
-            HttpExchange exchange = findExchange(streamId, endOfStream);
-            if (exchange != null) {
-                listener.onContent(exchange, data, endOfStream);
-            }
+            listener.onContent(findExchange(streamId, endOfStream), data, endOfStream);
             return byteCount + padding;
         }
 
         @Override
         public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-            HttpExchange exchange = findExchange(streamId, true);
-            if (exchange != null) {
-                listener.onReset(exchange);
+            // NO_ERROR follows a complete response, which has already ended the stream.
+            if (errorCode != Http2Error.NO_ERROR.code()) {
+                listener.onReset(findExchange(streamId, true));
             }
         }
 

@@ -32,10 +32,10 @@ final class Http2Connection extends ExchangeConnection implements Http2ClientCod
             return;
         }
         try {
-            while (!bufferedExchanges.isEmpty() && codec.canOpenStream()) {
-                HttpExchange exchange = bufferedExchanges.remove();
-                requestBuilder.buildRequest(exchange);
-                codec.encodeRequest(exchange, createHeaders(exchange), requestBuilder.getBody());
+            while (!bufferedRequests.isEmpty() && codec.canOpenStream()) {
+                BufferedRequest request = bufferedRequests.remove();
+                requestBuilder.buildRequest(request);
+                codec.encodeRequest(request.exchange(), createHeaders(request.exchange()), requestBuilder.getBody());
             }
             var _ = connectedChannel.writeAndFlush(codec.drainRequests(connectedChannel.alloc()));
         } catch (Http2Exception exception) {
@@ -54,7 +54,7 @@ final class Http2Connection extends ExchangeConnection implements Http2ClientCod
 
     @Override
     public void onReset(HttpExchange exchange) {
-        deliverToAll(exchange, new Result(), System.nanoTime());
+        deliverToAll(exchange, new Result());
     }
 
     @Override

@@ -1,29 +1,22 @@
 package io.sagaledger.bench.client;
 
-import java.util.List;
-
-/** One HTTP request of a connection, and the part of its response that has arrived. */
+/** The part of one HTTP response that has arrived. */
 final class HttpExchange {
-    /** The position of the first operation on the connection. */
+    /** The position of the request's first operation on the connection. */
     final long firstIndex;
+
+    /** 0 unless the request is a batch. */
+    final int lineCount;
 
     int status = Result.NO_RESPONSE;
     byte[] unreadBytes = JsonLineReader.NO_BYTES;
 
-    private final List<? extends Operation> operations;
-    private final boolean batch;
-
-    HttpExchange(long firstIndex, List<? extends Operation> operations, boolean batch) {
+    HttpExchange(long firstIndex, int lineCount) {
         this.firstIndex = firstIndex;
-        this.operations = operations;
-        this.batch = batch;
-    }
-
-    List<? extends Operation> getOperations() {
-        return operations;
+        this.lineCount = lineCount;
     }
 
     boolean isBatch() {
-        return batch;
+        return lineCount > 0;
     }
 }

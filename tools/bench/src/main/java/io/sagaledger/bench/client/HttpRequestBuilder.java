@@ -20,20 +20,20 @@ final class HttpRequestBuilder implements RequestEncoder {
     private AsciiString contentType = HttpHeaderValues.APPLICATION_JSON;
 
     /** The previous body must have been drained. */
-    void buildRequest(HttpExchange exchange) {
+    void buildRequest(ExchangeConnection.BufferedRequest request) {
         path.setLength(0);
         parameterSeparator = '?';
         idempotencyKey = null;
-        if (exchange.isBatch()) {
+        if (request.exchange().isBatch()) {
             contentType = NDJSON;
             path.append("/v1/batch");
-            for (Operation operation : exchange.getOperations()) {
+            for (Operation operation : request.operations()) {
                 lineEncoder.encodeRequest(operation.getRequest());
                 body.endLine();
             }
         } else {
             contentType = HttpHeaderValues.APPLICATION_JSON;
-            exchange.getOperations().getFirst().getRequest().writeTo(this);
+            request.operations().getFirst().getRequest().writeTo(this);
             if (hasBody()) {
                 body.endObject();
             }

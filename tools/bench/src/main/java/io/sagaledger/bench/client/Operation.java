@@ -36,11 +36,6 @@ public abstract class Operation {
         return 1;
     }
 
-    /** Reads a field of each object that {@link #onResult} needs, and returns a value that depends on all of them. */
-    protected long prefetchState() {
-        return scheduledNanos;
-    }
-
     protected final ApiRequest getRequest() {
         return request;
     }

@@ -16,27 +16,37 @@ abstract class SagaOperation extends MeasuredOperation {
     private final Session session;
     private final SagaPlan plan;
 
+    /** Copies of what most answers need from the plan, which would be another cache miss. */
+    private final SagaKind sagaKind;
+
+    private final long sequence;
+
     SagaOperation(Session session, SagaPlan plan, ApiRequest request, LatencyKind kind, long scheduledNanos) {
         super(request, scheduledNanos, kind, session.recorder());
         this.session = session;
         this.plan = plan;
+        sagaKind = plan.kind();
+        sequence = plan.sequence();
     }
 
     final SagaPlan getPlan() {
         return plan;
     }
 
-    @Override
-    protected final long prefetchState() {
-        return plan.sequence();
+    final SagaKind getKind() {
+        return sagaKind;
+    }
+
+    final long getSequence() {
+        return sequence;
     }
 
     /** Counts a terminal result. A compensation that the request did not cause is a miss. */
     final void recordTerminal(Result result, long nowNanos) {
         session.recorder().countTerminal(result.state, nowNanos);
-        if (result.state == SagaState.COMPLETED && !plan.kind().mayComplete()) {
-            reportViolation("a compensation for kind=" + plan.kind(), result);
-        } else if (result.state == SagaState.COMPENSATED && !plan.kind().expectsReason(result.reason)) {
+        if (result.state == SagaState.COMPLETED && !sagaKind.mayComplete()) {
+            reportViolation("a compensation for kind=" + sagaKind, result);
+        } else if (result.state == SagaState.COMPENSATED && !sagaKind.expectsReason(result.reason)) {
             recordMiss(result.reason);
         }
         recordLatency(nowNanos);

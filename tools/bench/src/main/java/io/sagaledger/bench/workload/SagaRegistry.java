@@ -81,15 +81,22 @@ final class SagaRegistry {
 
     /** Records the answer to a saga's creation, and passes an open hold to its payee's participant. */
     void recordCreation(SagaPlan plan, Result result) {
-        setOutcome(plan, Outcome.fromResult(result));
-        if (plan.sequence() % SAGAS_PER_STORED_ID == 0) {
-            sampledIdsBySequence.put(plan.sequence(), result.transferId);
-        }
+        recordOwnAnswer(plan.sequence(), result);
         if (result.state == SagaState.HELD && plan.kind() != SagaKind.ABANDONED_HOLD) {
             holdsByParticipant
                     .get(config.getParticipantIndex(plan.request().payee()))
                     .addHold(new OpenHolds.Hold(workerIndex, plan.sequence(), result.transferId));
         }
+    }
+
+    /** Records the answer to a creation that is not an open hold. */
+    Outcome recordOwnAnswer(long sequence, Result result) {
+        Outcome outcome = Outcome.fromResult(result);
+        outcomesByWorker.get(workerIndex).setOutcome(sequence, outcome);
+        if (sequence % SAGAS_PER_STORED_ID == 0) {
+            sampledIdsBySequence.put(sequence, result.transferId);
+        }
+        return outcome;
     }
 
     /** Returns the holds that this worker decides. */

@@ -30,7 +30,7 @@ final class SagaTraffic implements Activity {
     private final Session session;
     private final ArrivalSchedule schedule;
     private final @Nullable ApprovalTracker approvals;
-    /** The sequences of acknowledged terminal transfers that no read has used yet. */
+    /** The sequence and the outcome of each acknowledged terminal transfer that no read has used yet. */
     private final LongArrayDeque finishedSagas = new LongArrayDeque();
 
     private int unansweredCount;
@@ -75,19 +75,21 @@ final class SagaTraffic implements Activity {
     private void submitReadAndRetry(SagaPlan newSaga, long scheduledNanos, long nowNanos) {
         sagasSinceRetry++;
         if (finishedSagas.isEmpty()) {
-            session.client().submitOperation(new AccountRead(newSaga, scheduledNanos), nowNanos);
+            session.client().submitOperation(new AccountRead(newSaga, Outcome.UNKNOWN, scheduledNanos), nowNanos);
             return;
         }
+        Outcome outcome = Outcome.fromBits((int) finishedSagas.removeLast());
         SagaPlan finished = session.sagas().getOwnSaga(finishedSagas.removeLast());
         Operation read = newSaga.sequence() % 2 == 0
-                ? new AccountRead(finished, scheduledNanos)
-                : new Repetition(finished, finished.getLookupRequest(), LatencyKind.READ, scheduledNanos);
+                ? new AccountRead(finished, outcome, scheduledNanos)
+                : new Repetition(finished, outcome, finished.getLookupRequest(), LatencyKind.READ, scheduledNanos);
         session.client().submitOperation(read, nowNanos);
         if (sagasSinceRetry >= SAGAS_PER_RETRY) {
             sagasSinceRetry -= SAGAS_PER_RETRY;
             session.client()
                     .submitOperation(
-                            new Repetition(finished, finished.request(), LatencyKind.RETRY, scheduledNanos), nowNanos);
+                            new Repetition(finished, outcome, finished.request(), LatencyKind.RETRY, scheduledNanos),
+                            nowNanos);
         }
     }
 
@@ -101,28 +103,30 @@ final class SagaTraffic implements Activity {
         @Override
         protected void onAnswer(Result result, long nowNanos) {
             unansweredCount--;
-            SagaPlan plan = getPlan();
-            boolean openHold = plan.kind().isHold() && result.state == SagaState.HELD;
+            boolean openHold = getKind().isHold() && result.state == SagaState.HELD;
             if (result.status != Result.OK || !(result.state.isTerminal() || openHold || approvals != null)) {
                 reportViolation("status=200 and the state that the request waits for", result);
                 return;
             }
-            session.sagas().recordCreation(plan, result);
-            if (approvals != null) {
+            if (approvals != null || openHold) {
+                session.sagas().recordCreation(getPlan(), result);
                 recordLatency(nowNanos);
-                approvals.onAcknowledged(plan, result.transferId, nowNanos);
-            } else if (openHold) {
-                recordLatency(nowNanos);
-            } else {
-                recordTerminal(result, nowNanos);
-                if (result.state == SagaState.COMPLETED && plan.kind() == SagaKind.TRANSFER) {
-                    completedTransferCount.increment();
+                if (approvals != null) {
+                    approvals.onAcknowledged(getPlan(), result.transferId, nowNanos);
                 }
-                if (finishedSagas.size() == MAX_FINISHED_SAGAS) {
-                    finishedSagas.removeFirst();
-                }
-                finishedSagas.addLast(plan.sequence());
+                return;
             }
+            Outcome outcome = session.sagas().recordOwnAnswer(getSequence(), result);
+            recordTerminal(result, nowNanos);
+            if (result.state == SagaState.COMPLETED && getKind() == SagaKind.TRANSFER) {
+                completedTransferCount.increment();
+            }
+            if (finishedSagas.size() == 2 * MAX_FINISHED_SAGAS) {
+                finishedSagas.removeFirst();
+                finishedSagas.removeFirst();
+            }
+            finishedSagas.addLast(getSequence());
+            finishedSagas.addLast(outcome.toBits());
         }
 
         @Override
@@ -144,16 +148,16 @@ final class SagaTraffic implements Activity {
 
     /** A lookup or retry of a terminal transfer, which must return the same transfer in the same state. */
     private final class Repetition extends SagaOperation {
-        private final Outcome expected;
+        private final int expectedBits;
 
-        Repetition(SagaPlan plan, ApiRequest request, LatencyKind kind, long scheduledNanos) {
+        Repetition(SagaPlan plan, Outcome expected, ApiRequest request, LatencyKind kind, long scheduledNanos) {
             super(session, plan, request, kind, scheduledNanos);
-            expected = session.sagas().getOutcome(plan);
+            expectedBits = expected.toBits();
         }
 
         @Override
         protected void onAnswer(Result result, long nowNanos) {
-            checkConsistent(expected, result);
+            checkConsistent(Outcome.fromBits(expectedBits), result);
             recordLatency(nowNanos);
         }
     }
@@ -176,10 +180,9 @@ final class SagaTraffic implements Activity {
     private final class AccountRead extends MeasuredOperation {
         private final long minSequence;
 
-        AccountRead(SagaPlan plan, long scheduledNanos) {
+        AccountRead(SagaPlan plan, Outcome outcome, long scheduledNanos) {
             super(new GetAccount(plan.request().payer()), scheduledNanos, LatencyKind.READ, session.recorder());
-            minSequence =
-                    session.sagas().getOutcome(plan).observation() == Observation.COMPLETED ? MIN_PAYER_SEQUENCE : 1;
+            minSequence = outcome.observation() == Observation.COMPLETED ? MIN_PAYER_SEQUENCE : 1;
         }
 
         @Override
