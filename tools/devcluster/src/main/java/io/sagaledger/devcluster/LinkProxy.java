@@ -48,7 +48,7 @@ public final class LinkProxy implements AutoCloseable {
 
     private static final long DATAGRAM_POLL_INTERVAL_NANOS = 1_000_000;
     private static final int LINKS_PER_THREAD = 120;
-private static final int MAX_CONTROL_BYTES = 1 << 20;
+    private static final int MAX_CONTROL_BYTES = 1 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     private final ProxiedLinks links;
@@ -104,12 +104,12 @@ private static final int MAX_CONTROL_BYTES = 1 << 20;
     }
 
     /** Each thread wakes up 2,500 times per second whatever its load, and the number of links is the square of that of the nodes. */
-private static int computeThreadCount(int nodeCount) {
-int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
-return Math.min(maxThreadCount, Math.max(2, Math.ceilDiv(nodeCount * nodeCount, LINKS_PER_THREAD)));
-}
+    private static int computeThreadCount(int nodeCount) {
+        int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
+        return Math.min(maxThreadCount, Math.max(2, Math.ceilDiv(nodeCount * nodeCount, LINKS_PER_THREAD)));
+    }
 
-int getPort() {
+    int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
