@@ -6,16 +6,20 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows docs/upgrade.md with the nodes, the Java client and the commands of each release. {@code bin/test-upgrade} runs it. */
 @Timeout(400)
@@ -33,6 +38,9 @@ class ReleasedBinariesTest {
 
     private static final String ERROR_LOG = "command.log";
     private static final List<String> SITES = List.of("s1", "s2", "s3", "s4", "s5");
+
+    /** Of account 1001, after {@link #checkReleasedCommands}. */
+    private static final long FINAL_BALANCE = 10_000 - 400 + 100 - 52 + 30 - 10;
 
     @TempDir
     private Path directory;
@@ -84,6 +92,60 @@ class ReleasedBinariesTest {
             checkReleasedCommands(holdId);
             runReleasedCommand("transfer-group create --key upgraded --leg 1001:1002:7 --leg 1002:1001:7");
         });
+    }
+
+    /** A restore replays the log that the release uploaded, and after it the activation of the new level. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.0", "0.3.0"})
+    void restoresArchivedCutsFromBeforeAndAfterTheUpgrade(String version) throws Exception {
+        String archiveUrl = "file://" + Files.createDirectory(directory.resolve("archive"));
+        var upgradeTime = new AtomicReference<Instant>();
+        runUnderLoad(version, holdId -> {
+            runReleasedCommand("retention put --archive-url " + archiveUrl);
+            awaitCutAfter(archiveUrl, Instant.now());
+            awaitCutAfter(archiveUrl, Instant.now());
+            upgradeTime.set(Instant.now());
+            upgradeSites(null);
+            checkReleasedCommands(holdId);
+            awaitCutAfter(archiveUrl, Instant.now());
+        });
+        cluster.stopProcesses();
+
+        assertThat(readRestoredBalance("old-cut", archiveUrl, "--time=" + upgradeTime.get()))
+                .isEqualTo(10_000 - 500);
+        assertThat(readRestoredBalance("new-cut", archiveUrl)).isEqualTo(FINAL_BALANCE);
+    }
+
+    private void awaitCutAfter(String archiveUrl, Instant time) {
+        await().atMost(Duration.ofMinutes(2))
+                .pollInterval(Duration.ofSeconds(2))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> {
+                    cluster.runCommand(List.of("archive", "status", "--archive=" + archiveUrl, formatKeyOption()));
+                    String output =
+                            Files.readString(cluster.getLogFile("archive")).strip();
+                    return Instant.parse(output.substring(output.lastIndexOf(' ') + 1, output.length() - 1))
+                            .isAfter(time);
+                });
+    }
+
+    /** Returns that of account 1001, after a deep audit. */
+    private long readRestoredBalance(String name, String archiveUrl, String... options) throws Exception {
+        List<String> arguments = new ArrayList<>(List.of("--archive=" + archiveUrl, formatKeyOption()));
+        arguments.addAll(List.of(options));
+        try (var restored = LocalCluster.createFromBackup(
+                directory.resolve(name), new ClusterOptions(1, 10, NetworkProfile.NONE), arguments)) {
+            restored.startNodes();
+            restored.runCommand(List.of("audit", "--deep", "--cluster=" + restored.getDirectory()));
+            var api = new ApiClient(
+                    restored.getNodes().getFirst().url(),
+                    Map.of(OPERATOR, restored.readClusterFile().getOperatorToken()));
+            return api.fetchJson("/v1/accounts/1001").get("balance").asLong();
+        }
+    }
+
+    private String formatKeyOption() {
+        return "--key-file=" + cluster.getDirectory().resolve("archive.key");
     }
 
     private void awaitLogText(String nodeId, String expectedText) {
@@ -186,7 +248,7 @@ class ReleasedBinariesTest {
             runReleasedCommand(command);
         }
         assertThat(runJsonCommand("account get 1001").findValue("balance").asLong())
-                .isEqualTo(10_000 - 400 + 100 - 52 + 30 - 10);
+                .isEqualTo(FINAL_BALANCE);
     }
 
     private Process startClientProgram(Path logFile) throws IOException {
