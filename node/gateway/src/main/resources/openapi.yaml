@@ -1096,17 +1096,28 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/LocalState'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/cluster/local/recovery-plan:
+    get:
+      operationId: getRecoveryPlan
+      tags: [cluster]
+      summary: Plan a forced recovery without starting it (operator)
+      responses:
+        '200':
+          description: The state has `recovery_plan` if a shard is blocked. This takes up to 15 s.
+          content: {application/json: {schema: {$ref: '#/components/schemas/LocalState'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/cluster/local/force-recovery:
     post:
       operationId: forceRecovery
       tags: [cluster]
-      summary: Finish this node's recoveries with only the connected sites (operator)
+      summary: Continue with the data of only the nodes that answer this one (operator)
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ForcedRecovery'}}}
       responses:
         '200':
-          description: Entries that only the absent sites hold will be lost.
+          description: If a shard is blocked, the state has `recovery_plan`, and its participants restart. Entries that only the absent nodes hold will be lost. This takes up to 15 s.
           content: {application/json: {schema: {$ref: '#/components/schemas/LocalState'}}}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -1318,6 +1329,34 @@ components:
         recovering_shards: {$ref: '#/components/schemas/ShardIds'}
         blocked_shards: {$ref: '#/components/schemas/ShardIds'}
         tls: {$ref: '#/components/schemas/TlsState'}
+        recovery: {$ref: '#/components/schemas/RecoveryIdentity'}
+        recovery_plan: {$ref: '#/components/schemas/RecoveryPlan'}
+    RecoveryIdentity:
+      type: object
+      description: The forced recovery to which a node belongs. Absent before the first one.
+      additionalProperties: false
+      required: [id, established]
+      properties:
+        id: {type: string}
+        established: {type: boolean, description: 'Every shard has started its generation, so other nodes join without their data.'}
+    RecoveryPlan:
+      type: object
+      additionalProperties: false
+      required: [id, participants, omitted_nodes, shards]
+      properties:
+        id: {type: string}
+        participants: {type: array, items: {type: string}}
+        omitted_nodes: {type: array, items: {type: string}, description: The nodes that can return only empty.}
+        shards: {type: array, items: {$ref: '#/components/schemas/RecoverySource'}}
+    RecoverySource:
+      type: object
+      additionalProperties: false
+      required: [shard, blocked]
+      properties:
+        shard: {type: integer}
+        blocked: {type: boolean, description: Writes after `last_entry_time` may be lost.}
+        source: {type: string, description: The participant with the greatest log. Absent if none has an entry.}
+        last_entry_time: {type: string, format: date-time}
     TlsState:
       type: object
       description: The certificates that a node has loaded, each as the first 16 digits of its SHA-256 fingerprint. Absent without TLS.

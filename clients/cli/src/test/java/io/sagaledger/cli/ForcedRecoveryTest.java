@@ -85,6 +85,9 @@ class ForcedRecoveryTest {
 
         faults.resumeNodes(List.of("s1"));
         faults.restartNodes(List.of("s2"));
+        for (String node : List.of("s1n1", "s2n1")) {
+            waitUntil(() -> !listSetAsideDirectories(node).isEmpty());
+        }
         cluster.waitUntilReady(List.of("s1", "s2"));
 
         for (String site : List.of("s1", "s2", "s3")) {
@@ -106,16 +109,15 @@ class ForcedRecoveryTest {
                 .isEqualTo(900);
         assertThat(report).contains("limit that they set since 20", "old: [%s]".formatted(revokedToken.get("id")));
         for (String node : List.of("s1n1", "s2n1")) {
-            for (int shard = 0; shard < SHARD_COUNT; shard++) {
-                String prefix = "set-aside-shard-" + shard;
-                assertThat(listSetAsideDirectories(node))
-                        .filteredOn(
-                                setAside -> setAside.getFileName().toString().startsWith(prefix))
-                        .singleElement()
-                        .satisfies(
-                                setAside -> assertThat(setAside.resolve("log")).isNotEmptyFile());
-            }
-            assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
+            List<Path> setAside = listSetAsideDirectories(node);
+            assertThat(setAside)
+                    .map(path -> path.getFileName().toString().replaceAll("set-aside-|-[0-9]+-1$", ""))
+                    .containsExactlyInAnyOrder("shard-0", "shard-1", "shard-2", "shard-3", "shard-4", "wal");
+            assertThat(setAside)
+                    .filteredOn(path -> path.getFileName().toString().contains("wal"))
+                    .singleElement()
+                    .satisfies(wal -> assertThat(wal).isNotEmptyDirectory());
+            assertThat(cluster.getLogFile(node)).content().contains("was forced without this node's data");
         }
         waitUntil(() -> runCommand("status") == 0);
         assertThat(createCaller("s1").readJson("/v1/audit").at("/losses/gaps")).hasSize(SHARD_COUNT);

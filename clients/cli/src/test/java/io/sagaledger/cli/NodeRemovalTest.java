@@ -56,15 +56,9 @@ class NodeRemovalTest {
     private final List<Integer> copyCountsAtRemoval = new CopyOnWriteArrayList<>();
     private volatile Set<String> deadNodes = Set.of();
     private volatile int copiedShard = COPIED_SHARD;
-    private volatile boolean shardBlocked;
     private volatile int writeStatus = 200;
     private String otherUrls = "";
-    private final AtomicInteger forceRequestCount = new AtomicInteger();
 
-    /** The index of the only response that lists no copy, as from a node whose revert is later overridden. */
-    private volatile int revertedResponseIndex = -1;
-
-    private final AtomicInteger placementResponseCount = new AtomicInteger();
     private HttpServer server;
 
     @BeforeEach
@@ -158,41 +152,6 @@ class NodeRemovalTest {
     }
 
     @Test
-    void forcesNoRecoveryBeforeABlockedMoveIsReverted() {
-        remainingCopyCount.set(12);
-
-        assertThat(runCommand("force-recovery --accept-data-loss", 30)).isZero();
-
-        assertThat(remainingCopyCount).hasValue(0);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"s1n1, -1", "s1n3, -1", "s1n3, 0", "s1n3, 1"})
-    void forcesNoRecoveryThatOmitsTheRunningSourceOfAMove(String deadNode, int responseIndex) {
-        deadNodes = Set.of(deadNode);
-        revertedResponseIndex = responseIndex;
-        shardBlocked = true;
-        remainingCopyCount.set(Integer.MAX_VALUE);
-
-        int exitCode = runCommand("force-recovery --accept-data-loss");
-
-        assertThat(forceRequestCount).hasValue(0);
-        assertThat(exitCode).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"s1n2, ''", "s1n1, --omit-move-sources"})
-    void forcesARecoveryIfTheSourceOfAMoveIsStoppedOrOmitted(String deadNode, String option) {
-        deadNodes = Set.of(deadNode);
-        shardBlocked = true;
-        remainingCopyCount.set(Integer.MAX_VALUE);
-
-        runCommand("force-recovery --accept-data-loss " + option);
-
-        assertThat(forceRequestCount).hasValue(2);
-    }
-
-    @Test
     void movesNoShardBackToADeadSource() {
         deadNodes = Set.of("s1n2");
         remainingCopyCount.set(Integer.MAX_VALUE);
@@ -244,15 +203,7 @@ class NodeRemovalTest {
             }
             Object body = switch (exchange.getRequestURI().getPath()) {
                 case "/v1/cluster/local" ->
-                    Map.of(
-                            "recovering_shards",
-                            List.of(copiedShard),
-                            "blocked_shards",
-                            shardBlocked ? List.of(copiedShard) : List.of());
-                case "/v1/cluster/local/force-recovery" -> {
-                    forceRequestCount.incrementAndGet();
-                    yield Map.of();
-                }
+                    Map.of("recovering_shards", List.of(copiedShard), "blocked_shards", List.of());
                 case "/v1/cluster/plan" -> createPlan(exchange.getRequestURI().getQuery());
                 case "/v1/cluster/moves" -> {
                     JsonNode move = JSON.readTree(exchange.getRequestBody());
@@ -287,8 +238,7 @@ class NodeRemovalTest {
     }
 
     private Map<String, Object> createPlacement() {
-        boolean copying = remainingCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
-                && placementResponseCount.getAndIncrement() != revertedResponseIndex;
+        boolean copying = remainingCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         Map<String, Object> copy =
                 Map.of("shard", copiedShard, "source", "s1n2", "destination", "s1n1", "switched", true);
         return Map.of(

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ class PartialForcedRecoveryTest {
     private static final int NO_RESPONSE = 0;
 
     private final Queue<Integer> forceStatuses = new ConcurrentLinkedQueue<>();
-    private volatile boolean lapses;
+    private volatile boolean staysPending;
     private volatile boolean refusesReport;
 
     /** The {@code Authorization} header that the recovery makes invalid. */
@@ -53,10 +54,10 @@ class PartialForcedRecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200,200,0", "200,503,3", "503,200,3", "503,503,1", "200,0,4", "0,503,4"})
-    void exitsWith1OnlyIfNoNodeCanHaveBeenForced(int firstStatus, int secondStatus, int expectedExitCode) {
+    @CsvSource({"200,,0", "503,200,0", "503,503,1", "409,,1", "0,,4", "503,0,4"})
+    void exitsWith1OnlyIfNoNodeCanHaveBeenForced(int firstStatus, Integer secondStatus, int expectedExitCode) {
         refusesReport = true;
-        forceStatuses.addAll(List.of(firstStatus, secondStatus));
+        Stream.of(firstStatus, secondStatus).filter(Objects::nonNull).forEach(forceStatuses::add);
 
         assertThat(Main.executeCommand(createArguments())).isEqualTo(expectedExitCode);
         assertThat(forceStatuses).isEmpty();
@@ -64,15 +65,27 @@ class PartialForcedRecoveryTest {
 
     @Test
     void exitsWith0AfterTheReportOfLostControls() {
-        forceStatuses.addAll(List.of(200, 200));
+        forceStatuses.add(200);
 
         assertThat(CommandOutput.captureOutput(0, createArguments())).contains("since 2027-02-01T00:00:09Z");
     }
 
     @Test
-    void reportsNoSuccessIfTheRequestLapses() {
-        lapses = true;
-        forceStatuses.addAll(List.of(200, 200));
+    void showsThePlanInADryRunAndForcesNothing() {
+        forceStatuses.add(200);
+
+        assertThat(CommandOutput.captureOutput(0, createArguments("--dry-run")))
+                .contains(
+                        "s3n1 does not answer",
+                        "Shard 0 continues from s2n1, and loses any write after T",
+                        "Nothing was changed");
+        assertThat(forceStatuses).hasSize(1);
+    }
+
+    @Test
+    void reportsNoSuccessIfTheRecoveryStaysPending() {
+        staysPending = true;
+        forceStatuses.add(200);
 
         assertThat(CommandOutput.captureOutput(4, createArguments("--retry-timeout-s=1")))
                 .doesNotContain("Forced");
@@ -81,7 +94,7 @@ class PartialForcedRecoveryTest {
     @Test
     void reportsLostControlsWithTheInitialTokenIfTheRecoveryLosesItsOwn() throws IOException {
         lostAuthorization = "Bearer rotated";
-        forceStatuses.addAll(List.of(200, 200));
+        forceStatuses.add(200);
         var command = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -113,7 +126,7 @@ class PartialForcedRecoveryTest {
     private void serveRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
-            boolean recovered = forceStatuses.isEmpty() && !lapses;
+            boolean recovered = forceStatuses.isEmpty() && !staysPending;
             int status = path.endsWith("/force-recovery") ? forceStatuses.remove() : 200;
             if (status == NO_RESPONSE) {
                 return;
@@ -124,7 +137,9 @@ class PartialForcedRecoveryTest {
                 case "/v1/audit" -> """
                     {"currencies":{},"losses":{"gaps":[{"shard":0,"start":"2027-02-01T00:00:09Z","end":"2027-02-01T01:00:00Z"}]}}""";
                 case "/v1/participants" -> "{\"participants\":[]}";
-                default -> "{\"blocked_shards\":%1$s,\"recovering_shards\":%1$s}".formatted(recovered ? "[]" : "[0]");
+                default -> """
+                    {"blocked_shards":%1$s,"recovering_shards":%1$s,"recovery":{"id":"7f","established":%2$s},"recovery_plan":{"id":"7f",
+                    "participants":["s1n1","s2n1"],"omitted_nodes":["s3n1"],"shards":[{"shard":0,"source":"s2n1","last_entry_time":"T","blocked":true}]}}""".formatted(recovered ? "[]" : "[0]", recovered);
             };
             if (recovered
                     && lostAuthorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {

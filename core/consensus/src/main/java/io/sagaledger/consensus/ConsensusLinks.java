@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The links to all nodes that share a group with this one. Batches their messages into frames. */
@@ -64,6 +66,17 @@ final class ConsensusLinks {
 
     boolean isDialing(int node) {
         return transportStatus.dialingNodes().contains(node);
+    }
+
+    /** Returns the peers that are dialing this node, or from which any frame has arrived within {@code durationNanos}. */
+    Set<Integer> listActivePeers(long durationNanos) {
+        Set<Integer> peers = new TreeSet<>(transportStatus.dialingNodes());
+        links.forEach((node, link) -> {
+            if (!time.hasElapsed(link.getArrivalNanos(), durationNanos)) {
+                peers.add(node);
+            }
+        });
+        return peers;
     }
 
     boolean isNodeDegraded() {

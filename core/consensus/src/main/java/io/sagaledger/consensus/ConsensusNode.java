@@ -39,6 +39,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private long readRoundNanos;
     private boolean readRequested;
     private boolean walReleaseNeeded;
+    private boolean ignoresFrames;
 
     public ConsensusNode(ConsensusConfig config, ConsensusPorts ports) {
         node = new NodeContext(config, ports);
@@ -63,15 +64,28 @@ public final class ConsensusNode implements ConsensusCommands {
         return replay.describeReplica(group);
     }
 
+    /** Returns the {@link PlannedRecovery#id} under which the replayed WAL was written. */
+    public long getReplayedRecoveryId() {
+        return replay.getRecoveryId();
+    }
+
+    /** Call before {@link #startGroups}. If the WAL has another id, every replica enters the generation of {@code plan}. */
+    public void setPlannedRecovery(PlannedRecovery plan) {
+        node.plannedRecovery = plan;
+    }
+
     /** Starts {@code groups}. Replayed groups that are not listed are removed. */
     public void startGroups(DiskState diskState, List<GroupSpec> groups) {
         node.time.readClock();
         groups.forEach(spec -> Members.checkNodeIds(spec.members(), node.config.nodeId()));
+        PlannedRecovery plan = node.plannedRecovery;
         List<HardState> states = groups.stream()
                 .map(spec -> replay.resolveHardState(spec, diskState))
+                .map(state -> plan.id() == replay.getRecoveryId() ? state : state.enterGeneration(plan.generation()))
                 .toList();
         // One record, and the first: storage stops reporting the disk state as soon as any new record is synced.
         node.wal.appendHardStates(states);
+        node.wal.appendRecoveryId(plan.id());
         for (int index = 0; index < groups.size(); index++) {
             GroupSpec spec = groups.get(index);
             var state =
@@ -89,7 +103,7 @@ public final class ConsensusNode implements ConsensusCommands {
     public void onFrame(int sourceNode, byte[] frame) {
         Frame decoded = Frame.decode(frame);
         ConsensusLink link = node.links.findLink(sourceNode);
-        if (link == null) {
+        if (link == null || ignoresFrames) {
             return;
         }
         node.time.readClock();
@@ -251,7 +265,7 @@ public final class ConsensusNode implements ConsensusCommands {
                 HardState.createInitial(spec, DiskState.LOST),
                 CommitRecord.createInitial(spec.group()),
                 new RaftLog());
-        state.setTermAndVote(spec.checkpoint().term(), node.site);
+        state.setTermAndVote(Math.max(spec.checkpoint().term(), node.plannedRecovery.generation()), node.site);
         replicas.put(spec.group(), new RaftReplica(state, spec.checkpoint()));
         node.links.onMembershipChanged(replicas.values());
     }
@@ -279,11 +293,6 @@ public final class ConsensusNode implements ConsensusCommands {
     /** Sets who learns of a fenced replica. It must set the replica's files aside, and then remove and add the group. */
     public void setFenceHandler(Consumer<FencedReplica> handler) {
         fenceHandler = handler;
-    }
-
-    /** Lets a replica that restarts during its first recovery still {@linkplain #tryAbandonRecovery abandon} it. The WAL then needs feature level 4. */
-    public void enableStoredAnnouncements() {
-        node.wal.enableAnnouncements();
     }
 
     /** Sets who saves an abandoned tail. Its replica joins the new generation only after {@link #onTailSaved}. The handler must not re-enter. */
@@ -341,7 +350,7 @@ public final class ConsensusNode implements ConsensusCommands {
         runIfHosted(group, replica -> replica.getState().setDrained(drained));
     }
 
-    /** Returns the groups whose recovery lacks a quorum, and so waits for absent sites or {@link #forceRecovery}. */
+    /** Returns the groups whose recovery lacks a quorum, and so waits for absent sites or a forced recovery. */
     public List<Integer> listBlockedRecoveries() {
         return replicas.values().stream()
                 .filter(RaftReplica::isRecoveryBlocked)
@@ -350,32 +359,33 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
-     * Prepares the return of the site's vote to {@code predecessorNode}, whose log is known to reach {@code predecessorLast}. Returns true
-     * once the recovery is blocked, the predecessor's disk would complete its quorum or has a greater log, and the peers know that this
-     * replica's incarnations are void, if they can be voided. Until then the caller repeats the call.
+     * Prepares the return of the site's vote to {@code predecessorNode}. Returns true once the recovery is blocked, the predecessor's disk would
+     * complete its quorum, and the peers know that this replica's incarnations are void, if they can be voided. Until then the caller repeats the call.
      */
-    public boolean tryAbandonRecovery(int group, int predecessorNode, LogPosition predecessorLast) {
+    public boolean tryAbandonRecovery(int group, int predecessorNode) {
         RaftReplica replica = replicas.get(group);
-        return replica != null && replica.tryAbandonRecovery(predecessorNode, predecessorLast);
+        return replica != null && replica.tryAbandonRecovery(predecessorNode);
     }
 
-    /** Returns the last entry of the local replica of {@code group}, or the initial position if there is none. */
-    public LogPosition getLastPosition(int group) {
-        RaftReplica replica = replicas.get(group);
-        if (replica == null) {
-            return LogPosition.INITIAL;
-        }
-        RaftLog log = replica.getState().log;
-        long index = log.getLastIndex();
-        return new LogPosition(index, log.getTerm(index), log.getTimeMillis(index));
+    public List<ReplicaInventory> listInventories() {
+        return replicas.values().stream().map(RaftReplica::getInventory).toList();
     }
 
-    /**
-     * An operator's command: lets the recoveries in progress finish with replies from all peers that still send frames, if there
-     * are at least two. That starts a new generation, which lacks the entries that only the absent sites hold and fences their replicas.
-     */
-    public void forceRecovery() {
-        replicas.values().forEach(RaftReplica::forceRecovery);
+    /** Returns the peers that run, as far as this node can tell: those that dial it, and those that it has heard within {@code durationNanos}. */
+    public Set<Integer> listActivePeers(long durationNanos) {
+        node.time.readClock();
+        return node.links.listActivePeers(durationNanos);
+    }
+
+    /** Returns this node's estimate of the wall time of the majority of the sites. */
+    public long getWallMillis() {
+        node.time.readClock();
+        return node.clusterClock.getWallMillis();
+    }
+
+    /** Drops all later frames, so that no replica learns another term or entry. For a node that is about to restart under another recovery id. */
+    public void ignoreFrames() {
+        ignoresFrames = true;
     }
 
     /** Returns the id of the newest generation of any local replica: 0 at first, and later the Unix time of its start in milliseconds. */

@@ -5,8 +5,8 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 import java.util.Collection;
 
 /**
- * Gives a {@link Recovery} without a complete quorum the term of a new generation, and keeps that term from running ahead of the clock.
- * Otherwise a later forced recovery, whose sites have all missed this one, would select a lower term and lose to it.
+ * Gives a {@link Recovery} with a probable quorum the term of a new generation, and keeps that term from running ahead of the clock.
+ * Otherwise a later forced recovery, whose sites have all missed this one, would select a lower term and repeat their epochs and transfer ids.
  */
 final class GenerationStart {
     /** After a longer gap in its replies, a peer can have used a term without this replica's knowledge. */
@@ -35,10 +35,10 @@ final class GenerationStart {
     }
 
     /** Returns false if the caller must try again, which lasts at most one jump of the term plus {@code MAX_AWAITED_LEAD_MILLIS}. */
-    boolean tryEnterTerm(RecoveryQuorum quorum, Collection<Message.RecoveryReply> replies) {
+    boolean tryEnterTerm(Collection<Message.RecoveryReply> replies) {
         long term = state.getTerm();
         long wallMillis = state.node.clusterClock.getWallMillis();
-        boolean forced = quorum == RecoveryQuorum.INSUFFICIENT || (isGenerationPending() && Generations.isForced(term));
+        boolean forced = isGenerationPending() && Generations.isForced(term);
         if (Generations.selectFirstTerm(term, wallMillis) > wallMillis) {
             if (isTermOfConcurrentRecovery(replies) && forced == Generations.isForced(term)) {
                 return true;

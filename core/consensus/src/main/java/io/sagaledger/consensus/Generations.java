@@ -21,9 +21,14 @@ public final class Generations {
         return term - previousTerm >= MIN_TERM_JUMP;
     }
 
-    /** Uses the wall time, so that two recoveries that know nothing of each other choose different terms, and the later one prevails. */
+    /** Uses the wall time, so that the epochs and ids of a generation exceed those that a lost one has given to clients. */
     public static long selectFirstTerm(long currentTerm, long wallMillis) {
         return Math.max(currentTerm + 2 * MIN_TERM_JUMP, wallMillis);
+    }
+
+    /** Returns the generation of a forced recovery whose participants have terms up to {@code maxTerm}. */
+    public static long selectForcedTerm(long maxTerm, long wallMillis) {
+        return selectRecoveryTerm(maxTerm, wallMillis, true);
     }
 
     /** Like {@link #selectFirstTerm}, and records in the term whether the recovery is {@code forced}. */

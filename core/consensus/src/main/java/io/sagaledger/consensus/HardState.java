@@ -32,23 +32,46 @@ record HardState(
     /** Reads the rest of a WAL record. */
     static List<HardState> readStates(ByteReader reader) {
         List<HardState> states = reader.readList(HardState::readFrom);
-        return reader.hasRemaining()
-                ? states.stream()
-                        .map(state -> state.withAnnouncement(reader.readNullable(Announcement::readFrom)))
-                        .toList()
-                : states;
+        if (reader.hasRemaining()) {
+            states = states.stream()
+                    .map(state -> state.withExtensions(state.incarnations, reader.readNullable(Announcement::readFrom)))
+                    .toList();
+        }
+        if (reader.hasRemaining()) {
+            states = states.stream()
+                    .map(state -> state.withExtensions(state.incarnations.readResumptions(reader), state.announcement))
+                    .toList();
+        }
+        return states;
     }
 
-    /** The announcements follow only if there is one. A record without them discards earlier ones, which is safe. */
-    static void writeStates(List<HardState> states, boolean withAnnouncements, ByteWriter writer) {
+    /** The announcements and then the resumptions follow only if needed. A record without them discards earlier ones, which is safe. */
+    static void writeStates(List<HardState> states, ByteWriter writer) {
         writer.writeList(states, HardState::writeTo);
-        if (withAnnouncements && states.stream().anyMatch(state -> state.announcement != null)) {
+        boolean hasResumption = states.stream().anyMatch(state -> state.incarnations.hasResumption());
+        if (hasResumption || states.stream().anyMatch(state -> state.announcement != null)) {
             states.forEach(state -> writer.writeNullable(state.announcement, Announcement::writeTo));
+        }
+        if (hasResumption) {
+            states.forEach(state -> state.incarnations.writeResumptions(writer));
         }
     }
 
-    private HardState withAnnouncement(@Nullable Announcement stored) {
-        return new HardState(group, members, term, votedSite, incarnations, diskState, checkpointIndex, stored);
+    /** Returns the state in which a replica joins a forced recovery. It cannot know whether its log is the greatest, so it recovers. */
+    HardState enterGeneration(long generation) {
+        return new HardState(
+                group,
+                members,
+                Math.max(term, generation),
+                NodeIds.NONE,
+                incarnations,
+                DiskState.LOST,
+                checkpointIndex,
+                null);
+    }
+
+    private HardState withExtensions(Incarnations extended, @Nullable Announcement stored) {
+        return new HardState(group, members, term, votedSite, extended, diskState, checkpointIndex, stored);
     }
 
     private static HardState readFrom(ByteReader reader) {
@@ -60,7 +83,7 @@ record HardState(
                 members,
                 Fields.readCounter(reader),
                 (int) reader.readSignedVarLong(),
-                Incarnations.readFrom(reader),
+                Incarnations.readValues(reader),
                 reader.readCode(DiskState.CODES),
                 Fields.readCounter(reader),
                 null);
@@ -73,7 +96,7 @@ record HardState(
         }
         writer.writeVarLong(term);
         writer.writeSignedVarLong(votedSite);
-        incarnations.writeTo(writer);
+        incarnations.writeValues(writer);
         writer.writeCode(diskState);
         writer.writeVarLong(checkpointIndex);
     }

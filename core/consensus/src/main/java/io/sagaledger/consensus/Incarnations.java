@@ -5,42 +5,89 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable vector of the highest known incarnation of each site's voter. Every recovery increases one. */
 final class Incarnations {
-    static final Incarnations INITIAL = new Incarnations(new long[SITE_COUNT]);
+    static final Incarnations INITIAL = new Incarnations(new long[SITE_COUNT], Map.of());
 
     /** The low bits hold the node id, so two nodes that recover one site's voter never choose the same number. */
     private static final int NODE_ID_BITS = 16;
 
-    /** The increment that voids one incarnation, which certainly never voted. */
-    private static final int RESUME_INCREMENT = 2;
-
-    /** The increment that voids all incarnations below it, which never voted unless their machine was rolled back. */
-    private static final int UNVERIFIED_RESUME_INCREMENT = 1 << 10;
-
-    /** The year 3084, which keeps an incarnation from a wrong clock below the limit of {@link Fields#readCounter}. */
-    private static final long MAX_WALL_MILLIS = 1L << 45;
+    /**
+     * States that a site's incarnation continues the voter of {@code previousIncarnation}, and that those in between are void.
+     *
+     * @param verified false if they can have voted on a machine that was rolled back since
+     */
+    private record Resumption(long previousIncarnation, boolean verified) {}
 
     private final long[] values;
 
-    private Incarnations(long[] values) {
+    /** By site; absent for an incarnation that a recovery has announced. */
+    private final Map<Integer, Resumption> resumptions;
+
+    private Incarnations(long[] values, Map<Integer, Resumption> resumptions) {
         this.values = values;
+        this.resumptions = resumptions;
     }
 
     static Incarnations readFrom(ByteReader reader) {
+        return readValues(reader).readResumptions(reader);
+    }
+
+    static Incarnations readValues(ByteReader reader) {
         long[] values = new long[SITE_COUNT];
         for (int site = 0; site < SITE_COUNT; site++) {
             values[site] = Fields.readCounter(reader);
         }
-        return new Incarnations(values);
+        return new Incarnations(values, Map.of());
+    }
+
+    /** Returns this vector with the resumptions that {@code reader} has. */
+    Incarnations readResumptions(ByteReader reader) {
+        int siteMask = reader.readByte();
+        if (siteMask == 0) {
+            return this;
+        }
+        Map<Integer, Resumption> stored = new HashMap<>();
+        for (int site = 0; site < SITE_COUNT; site++) {
+            if ((siteMask & (1 << site)) != 0) {
+                stored.put(site, new Resumption(Fields.readCounter(reader), reader.readBoolean()));
+            }
+        }
+        return new Incarnations(values, stored);
     }
 
     void writeTo(ByteWriter writer) {
+        writeValues(writer);
+        writeResumptions(writer);
+    }
+
+    void writeValues(ByteWriter writer) {
         for (long value : values) {
             writer.writeVarLong(value);
         }
+    }
+
+    void writeResumptions(ByteWriter writer) {
+        int siteMask = 0;
+        for (int site : resumptions.keySet()) {
+            siteMask |= 1 << site;
+        }
+        writer.writeByte(siteMask);
+        for (int site = 0; siteMask != 0 && site < SITE_COUNT; site++) {
+            Resumption resumption = resumptions.get(site);
+            if (resumption != null) {
+                writer.writeVarLong(resumption.previousIncarnation());
+                writer.writeBoolean(resumption.verified());
+            }
+        }
+    }
+
+    boolean hasResumption() {
+        return !resumptions.isEmpty();
     }
 
     long get(int site) {
@@ -57,24 +104,18 @@ final class Incarnations {
     }
 
     Incarnations mergeWith(Incarnations other) {
-        long[] merged = new long[SITE_COUNT];
-        Arrays.setAll(merged, site -> Math.max(values[site], other.values[site]));
-        return new Incarnations(merged);
+        Incarnations merged = this;
+        for (int site = 0; site < SITE_COUNT; site++) {
+            if (other.values[site] > values[site]) {
+                merged = merged.withIncarnation(site, other.values[site], other.resumptions.get(site));
+            }
+        }
+        return merged;
     }
 
     Incarnations withNextIncarnation(int nodeId) {
         int site = NodeIds.getSite(nodeId);
-        return withIncarnation(site, createIncarnation(values[site], 1, nodeId));
-    }
-
-    /**
-     * Like {@link #withNextIncarnation}, for a recovery whose replies may all lack the site's latest incarnations. The new one counts from
-     * {@code wallMillis}, so it also exceeds those that only the absent sites know.
-     */
-    Incarnations withForcedIncarnation(int nodeId, long wallMillis) {
-        int site = NodeIds.getSite(nodeId);
-        long base = Math.max(values[site], Math.clamp(wallMillis, 0, MAX_WALL_MILLIS) << NODE_ID_BITS);
-        return withIncarnation(site, createIncarnation(base, 1, nodeId));
+        return withIncarnation(site, createIncarnation(values[site], 1, nodeId), null);
     }
 
     /**
@@ -84,22 +125,23 @@ final class Incarnations {
     Incarnations withResumedIncarnation(Announcement announcement, int nodeId) {
         int site = NodeIds.getSite(nodeId);
         long previous = announcement.previousIncarnation();
+        if (previous != 0 && getNodeId(previous) != nodeId) {
+            return this;
+        }
         long voidCount = (values[site] >>> NODE_ID_BITS) - (previous >>> NODE_ID_BITS);
-        int increment = voidCount <= 1 && !announcement.rebooted() ? RESUME_INCREMENT : UNVERIFIED_RESUME_INCREMENT;
-        return (previous == 0 || getNodeId(previous) == nodeId) && voidCount < increment
-                ? withIncarnation(site, createIncarnation(previous, increment, nodeId))
-                : this;
+        // The first announcement is sent before its sync, so it can exist although this vector lacks it.
+        long incarnation = createIncarnation(previous, Math.max(1, voidCount) + 1, nodeId);
+        return withIncarnation(site, incarnation, new Resumption(previous, voidCount <= 1 && !announcement.rebooted()));
     }
 
     /** Returns what this vector, in which the site of {@code nodeId} is ahead of {@code earlier}, shows about the state that the node has there. */
     DiskState evaluateDiskState(Incarnations earlier, int nodeId) {
         int site = NodeIds.getSite(nodeId);
-        if (values[site] == createIncarnation(earlier.values[site], RESUME_INCREMENT, nodeId)) {
-            return DiskState.INTACT;
+        Resumption resumption = resumptions.get(site);
+        if (resumption == null || !belongsTo(nodeId) || resumption.previousIncarnation() != earlier.values[site]) {
+            return DiskState.LOST;
         }
-        return values[site] == createIncarnation(earlier.values[site], UNVERIFIED_RESUME_INCREMENT, nodeId)
-                ? DiskState.UNVERIFIED
-                : DiskState.LOST;
+        return resumption.verified() ? DiskState.INTACT : DiskState.UNVERIFIED;
     }
 
     /** Returns whether the incarnation of the site of {@code nodeId} is that node's. */
@@ -111,19 +153,23 @@ final class Incarnations {
         return (int) (incarnation & ((1 << NODE_ID_BITS) - 1));
     }
 
-    private static long createIncarnation(long base, int increment, int nodeId) {
+    private static long createIncarnation(long base, long increment, int nodeId) {
         return (((base >>> NODE_ID_BITS) + increment) << NODE_ID_BITS) | nodeId;
     }
 
-    private Incarnations withIncarnation(int site, long incarnation) {
+    private Incarnations withIncarnation(int site, long incarnation, @Nullable Resumption resumption) {
         long[] changed = values.clone();
         changed[site] = incarnation;
-        return new Incarnations(changed);
+        Map<Integer, Resumption> changedResumptions = new HashMap<>(resumptions);
+        changedResumptions.compute(site, (_, _) -> resumption);
+        return new Incarnations(changed, changedResumptions.isEmpty() ? Map.of() : changedResumptions);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Incarnations vector && Arrays.equals(values, vector.values);
+        return other instanceof Incarnations vector
+                && Arrays.equals(values, vector.values)
+                && resumptions.equals(vector.resumptions);
     }
 
     @Override

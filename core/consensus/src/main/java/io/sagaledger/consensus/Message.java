@@ -34,8 +34,14 @@ sealed interface Message {
 
     record RecoveryRequest(long nonce) implements Message {}
 
-    /** Answers a recovery request. {@code diskState} is {@code INTACT} if the sender is not itself recovering. */
-    record RecoveryReply(long nonce, DiskState diskState, EntryId last) implements Message {}
+    /**
+     * Answers a recovery request.
+     *
+     * @param diskState {@code INTACT} if the sender is not itself recovering
+     * @param awaitsPlannedGeneration see {@link PlannedRecovery#isAwaitedBy}
+     */
+    record RecoveryReply(long nonce, DiskState diskState, EntryId last, boolean awaitsPlannedGeneration)
+            implements Message {}
 
     /** Asks any replica for the entries after {@code previous}. */
     record FetchRequest(long nonce, EntryId previous) implements Message {}

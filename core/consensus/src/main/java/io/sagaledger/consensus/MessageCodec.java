@@ -43,7 +43,10 @@ final class MessageCodec {
             case RECOVERY_REQUEST -> new Message.RecoveryRequest(reader.readLong());
             case RECOVERY_REPLY ->
                 new Message.RecoveryReply(
-                        reader.readLong(), reader.readCode(DiskState.CODES), EntryId.readFrom(reader));
+                        reader.readLong(),
+                        reader.readCode(DiskState.CODES),
+                        EntryId.readFrom(reader),
+                        reader.readBoolean());
             case FETCH_REQUEST -> new Message.FetchRequest(reader.readLong(), EntryId.readFrom(reader));
             case FETCH_REPLY ->
                 new Message.FetchReply(
@@ -99,11 +102,16 @@ final class MessageCodec {
                 writer.writeByte(RECOVERY_REQUEST);
                 writer.writeLong(nonce);
             }
-            case Message.RecoveryReply(long nonce, DiskState diskState, EntryId last) -> {
+            case Message.RecoveryReply(
+                    long nonce,
+                    DiskState diskState,
+                    EntryId last,
+                    boolean awaitsPlannedGeneration) -> {
                 writer.writeByte(RECOVERY_REPLY);
                 writer.writeLong(nonce);
                 writer.writeCode(diskState);
                 last.writeTo(writer);
+                writer.writeBoolean(awaitsPlannedGeneration);
             }
             case Message.FetchRequest(long nonce, EntryId previous) -> {
                 writer.writeByte(FETCH_REQUEST);

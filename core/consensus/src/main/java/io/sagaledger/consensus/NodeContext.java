@@ -21,6 +21,8 @@ final class NodeContext {
     /** The number of local replicas at the last tick, at least 1. */
     int groupCount = 1;
 
+    PlannedRecovery plannedRecovery = PlannedRecovery.NONE;
+
     /** See {@link ConsensusNode#setTailHandler}. */
     Consumer<AbandonedTail> tailHandler = _ -> {};
 

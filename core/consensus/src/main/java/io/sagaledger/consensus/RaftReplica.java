@@ -327,14 +327,18 @@ final class RaftReplica {
         return recovery != null && recovery.isBlocked();
     }
 
-    boolean tryAbandonRecovery(int predecessorNode, LogPosition predecessorLast) {
-        return recovery != null && recovery.tryAbandon(predecessorNode, EntryId.of(predecessorLast));
+    boolean tryAbandonRecovery(int predecessorNode) {
+        return recovery != null && recovery.tryAbandon(predecessorNode);
     }
 
-    void forceRecovery() {
-        if (recovery != null) {
-            recovery.forceRecovery();
-        }
+    ReplicaInventory getInventory() {
+        EntryId last = state.log.getLastId();
+        return new ReplicaInventory(
+                state.group,
+                new LogPosition(last.index(), last.term(), state.log.getTimeMillis(last.index())),
+                state.getTerm(),
+                state.generations.getLineage().getGeneration(),
+                isRecoveryBlocked());
     }
 
     void setMembers(int[] nodeIds) {

@@ -3,6 +3,7 @@ package io.sagaledger.consensus;
 import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledged before it replied, its reply shows the term or the entry. If it did so afterwards, its message carried
  * the new incarnation, and the old incarnation's message was not counted.
  *
- * <p>A recovery that finishes without a {@link RecoveryQuorum#COMPLETE} quorum starts a new generation; see {@link Generations}.
+ * <p>A recovery that finishes without a {@link RecoveryQuorum#COMPLETE} quorum starts a new generation; see {@link Generations}. The generation of a
+ * {@link PlannedRecovery} is already in the term when the recovery begins.
  */
 final class Recovery {
     /**
@@ -62,11 +64,6 @@ final class Recovery {
     /** When the recovery last had its quorum and waited only for the clock, or 0. */
     private long clockWaitNanos;
 
-    private @Nullable ForcedRecovery forced;
-
-    /** Stays set when {@code forced} lapses, because the discovery may have relied on it. */
-    private boolean wasForced;
-
     private int sourceSite;
     private EntryId target = new EntryId(0, 0);
     private EntryId fetchCursor = target;
@@ -98,8 +95,10 @@ final class Recovery {
     }
 
     /** See {@link ConsensusNode#tryAbandonRecovery}. */
-    boolean tryAbandon(int predecessorNode, EntryId predecessorLast) {
-        if (!isBlocked() || state.getDiskState() != DiskState.LOST || !prefersPredecessor(predecessorLast)) {
+    boolean tryAbandon(int predecessorNode) {
+        if (!isBlocked()
+                || state.getDiskState() != DiskState.LOST
+                || evaluateQuorum(DiskState.INTACT) == RecoveryQuorum.INSUFFICIENT) {
             return false;
         }
         Announcement announcement = state.getAnnouncement();
@@ -118,23 +117,6 @@ final class Recovery {
         return false;
     }
 
-    /** Returns whether the predecessor's disk would complete the quorum, or would give a forced recovery more than this replica, which may be empty. */
-    private boolean prefersPredecessor(EntryId predecessorLast) {
-        return evaluateQuorum(DiskState.INTACT) != RecoveryQuorum.INSUFFICIENT
-                || ((state.log.getLastIndex() == 0 || !state.log.getLastId().isAtLeast(predecessorLast))
-                        && replies.size() + 1 >= QUORUM_SIZE
-                        && IntStream.range(0, SITE_COUNT)
-                                .noneMatch(site -> isReplyExpected(site, RecoveryQuorum.PROBABLE)));
-    }
-
-    /** Has no effect on a recovery that has its quorum of replies. */
-    void forceRecovery() {
-        if (phase != Phase.FETCH && phase != Phase.SYNC) {
-            forced = new ForcedRecovery(state);
-            wasForced = true;
-        }
-    }
-
     void discardReply(int site) {
         replies.remove(site);
         if (site == node.site && phase != Phase.DISCOVER) {
@@ -145,15 +127,8 @@ final class Recovery {
 
     /** Sends the requests that are due and returns whether the recovery is complete. */
     boolean advancePhase() {
-        if (forced != null && forced.hasLapsed()) {
-            forced = null;
-        }
         if (phase == Phase.PREPARE && node.wal.isDurable(syncPosition)) {
-            Incarnations known = state.getIncarnations();
-            state.setIncarnations(
-                    wasForced
-                            ? known.withForcedIncarnation(node.config.nodeId(), node.clusterClock.getWallMillis())
-                            : known.withNextIncarnation(node.config.nodeId()));
+            state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
             enterPhase(Phase.ANNOUNCE);
         }
         switch (phase) {
@@ -184,7 +159,7 @@ final class Recovery {
         }
         replies.put(site, reply);
         generationStart.recordReply(site);
-        RecoveryQuorum quorum = evaluateQuorum(state.getDiskState());
+        RecoveryQuorum quorum = hasPlannedQuorum() ? RecoveryQuorum.COMPLETE : evaluateQuorum(state.getDiskState());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
             probableSinceNanos = node.time.getNanos();
         }
@@ -193,7 +168,7 @@ final class Recovery {
             // abandoned it.
             state.advanceCommitIndex(state.generations.getCommittedId().index());
         }
-        if (quorum != RecoveryQuorum.COMPLETE && !mayOmitAbsentSites(quorum)) {
+        if (quorum == RecoveryQuorum.INSUFFICIENT || (quorum == RecoveryQuorum.PROBABLE && !mayOmitAbsentSite())) {
             return;
         }
         if (phase == Phase.DISCOVER) {
@@ -201,11 +176,11 @@ final class Recovery {
             enterPhase(Phase.PREPARE);
             return;
         }
-        if (quorum != RecoveryQuorum.COMPLETE && !generationStart.tryEnterTerm(quorum, replies.values())) {
+        if (quorum == RecoveryQuorum.PROBABLE && !generationStart.tryEnterTerm(replies.values())) {
             clockWaitNanos = node.time.getNanos();
             return;
         }
-        targetProven = quorum != RecoveryQuorum.INSUFFICIENT;
+        targetProven = true;
         selectSource();
         enterPhase(Phase.FETCH);
     }
@@ -228,16 +203,25 @@ final class Recovery {
         return RecoveryQuorum.evaluateStates(streamDiskStates(localState).toList());
     }
 
-    private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {
-        boolean permitted = (forced != null && forced.permitsReplies(replies.keySet()))
-                || (quorum == RecoveryQuorum.PROBABLE
-                        && node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos()));
-        // A probable quorum needs no further reply, whereas a forced one can lose what a silent or stalled peer has.
-        boolean repliesTimedOut =
-                quorum == RecoveryQuorum.PROBABLE && node.time.hasElapsed(phaseStartNanos, STARTING_SITE_TIMEOUT_NANOS);
-        return permitted
+    /**
+     * Returns whether every member that takes part in the node's forced recovery has replied, and none has started its generation. No other
+     * node has had a vote since the plan, so these replies show every log and term that still counts.
+     */
+    private boolean hasPlannedQuorum() {
+        PlannedRecovery plan = node.plannedRecovery;
+        List<Message.@Nullable RecoveryReply> peerReplies = IntStream.range(0, SITE_COUNT)
+                .filter(site -> site != node.site && plan.participants().contains(state.members.getNodeId(site)))
+                .mapToObj(replies::get)
+                .toList();
+        return plan.isAwaitedBy(state.log.getLastId())
+                && peerReplies.size() + 1 >= QUORUM_SIZE
+                && peerReplies.stream().allMatch(reply -> reply != null && reply.awaitsPlannedGeneration());
+    }
+
+    private boolean mayOmitAbsentSite() {
+        return node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos())
                 && replies.size() + 1 >= QUORUM_SIZE
-                && (repliesTimedOut || IntStream.range(0, SITE_COUNT).noneMatch(site -> isReplyExpected(site, quorum)));
+                && (node.time.hasElapsed(phaseStartNanos, STARTING_SITE_TIMEOUT_NANOS) || !isReplyExpected());
     }
 
     private long getAbsentSiteTimeoutNanos() {
@@ -246,12 +230,11 @@ final class Recovery {
         return starting ? STARTING_SITE_TIMEOUT_NANOS : ABSENT_SITE_TIMEOUT_NANOS;
     }
 
-    private boolean isReplyExpected(int site, RecoveryQuorum quorum) {
-        ReplicaSummary summary = state.members.getSummary(site);
-        return !replies.containsKey(site)
-                && summary != null
-                && (quorum != RecoveryQuorum.PROBABLE || summary.health() != Health.DISK_STALLED)
-                && state.members.isConnected(site);
+    /** Returns whether a connected peer whose disk works has yet to reply. */
+    private boolean isReplyExpected() {
+        int siteMask = state.members.getSiteMask(health -> health != Health.DISK_STALLED);
+        return IntStream.range(0, SITE_COUNT)
+                .anyMatch(site -> (siteMask & (1 << site)) != 0 && !replies.containsKey(site));
     }
 
     private void selectSource() {

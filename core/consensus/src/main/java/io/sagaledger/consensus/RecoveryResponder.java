@@ -37,8 +37,13 @@ final class RecoveryResponder {
             return;
         }
         // The requester's incarnation must survive a crash here before the requester relies on the reply.
-        state.node.wal.runAfterSync(() -> state.sendMessage(
-                site, new Message.RecoveryReply(request.nonce(), state.getDiskState(), state.log.getLastId())));
+        state.node.wal.runAfterSync(() -> {
+            EntryId last = state.log.getLastId();
+            state.sendMessage(
+                    site,
+                    new Message.RecoveryReply(
+                            request.nonce(), state.getDiskState(), last, state.node.plannedRecovery.isAwaitedBy(last)));
+        });
     }
 
     void onFetchRequest(int site, Message.FetchRequest request) {

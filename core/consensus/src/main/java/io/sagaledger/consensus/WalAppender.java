@@ -21,15 +21,21 @@ final class WalAppender {
     private long requestedPosition;
     private long syncedPosition;
     private long progressNanos;
-    private boolean storesAnnouncements;
+    private long recoveryId;
 
     WalAppender(WalWriter writer, NodeTime time) {
         this.writer = writer;
         this.time = time;
     }
 
-    void enableAnnouncements() {
-        storesAnnouncements = true;
+    /** Appends {@code id} unless it is 0, and again at each release of a prefix. */
+    void appendRecoveryId(long id) {
+        recoveryId = id;
+        if (id != 0) {
+            header.writeCode(WalRecordType.RECOVERY_ID);
+            header.writeLong(id);
+            appendRecord(NO_PAYLOAD);
+        }
     }
 
     long appendEntry(int group, EntryId previous, LogEntry entry) {
@@ -42,7 +48,7 @@ final class WalAppender {
 
     long appendHardStates(List<HardState> states) {
         header.writeCode(WalRecordType.HARD_STATES);
-        HardState.writeStates(states, storesAnnouncements, header);
+        HardState.writeStates(states, header);
         return appendRecord(NO_PAYLOAD);
     }
 
@@ -88,6 +94,7 @@ final class WalAppender {
     void releasePrefix(List<HardState> states, List<CommitRecord> commits, long firstNeededPosition) {
         long position = Math.min(firstNeededPosition, appendHardStates(states));
         appendCommitRecords(commits);
+        appendRecoveryId(recoveryId);
         runAfterSync(() -> writer.releaseBefore(position));
     }
 

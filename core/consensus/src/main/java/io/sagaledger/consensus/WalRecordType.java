@@ -13,7 +13,9 @@ enum WalRecordType implements Coded {
     LOG_RESET(2),
     GROUP_REMOVAL(3),
     /** The {@link CommitRecord} of any number of groups. */
-    COMMIT_RECORDS(4);
+    COMMIT_RECORDS(4),
+    /** The {@link PlannedRecovery#id} under which the later records are written. Absent before the first forced recovery. */
+    RECOVERY_ID(5);
 
     static final CodeTable<WalRecordType> CODES = CodeTable.of(WalRecordType.class);
 

@@ -13,6 +13,7 @@ final class WalReplay {
     private final Map<Integer, CommitRecord> commitRecords = new HashMap<>();
     private final long retainedLogBytes;
     private boolean empty = true;
+    private long recoveryId;
 
     WalReplay(long retainedLogBytes) {
         this.retainedLogBytes = retainedLogBytes;
@@ -28,7 +29,12 @@ final class WalReplay {
             case COMMIT_RECORDS ->
                 reader.readList(CommitRecord::readFrom).forEach(commit -> commitRecords.put(commit.group(), commit));
             case GROUP_REMOVAL -> removeGroup(reader.readVarInt());
+            case RECOVERY_ID -> recoveryId = reader.readLong();
         }
+    }
+
+    long getRecoveryId() {
+        return recoveryId;
     }
 
     /** One idle group keeps the shared WAL, which can then hold more checkpointed entries of the others than fit in the heap. */

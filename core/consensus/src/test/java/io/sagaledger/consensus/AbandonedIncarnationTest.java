@@ -8,8 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A site returns after a forced recovery, and knows incarnations that the survivor has missed. */
 class AbandonedIncarnationTest {
@@ -26,12 +24,12 @@ class AbandonedIncarnationTest {
 
         Set<Integer> recoveringNodes = restartAndListRecoveringNodes(ABSENT_SITE);
 
-        assertThat(cluster.getNode(ABSENT_SITE).fencedReplicas).hasSize(1);
+        assertThat(cluster.getNode(ABSENT_SITE).setAsideDisks).hasSize(1);
         assertAll(() -> assertThat(recoveringNodes).isEmpty());
         checkProgress();
     }
 
-    /** The new generation has all entries of the absent site, which therefore keeps its state. */
+    /** The new generation has all entries of the absent site, which returns empty all the same. */
     @Test
     void keepsTheVotersWhenAReturningSiteJoinsTheGeneration() {
         rebootWithoutTheSurvivor(2, 3, 4);
@@ -39,7 +37,7 @@ class AbandonedIncarnationTest {
 
         Set<Integer> recoveringNodes = restartAndListRecoveringNodes(ABSENT_SITE);
 
-        assertThat(cluster.getNode(ABSENT_SITE).fencedReplicas).isEmpty();
+        assertThat(cluster.getNode(ABSENT_SITE).setAsideDisks).hasSize(1);
         assertAll(() -> assertThat(recoveringNodes).isEmpty());
         checkProgress();
     }
@@ -73,7 +71,6 @@ class AbandonedIncarnationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F242", withExceptions = MultipleFailuresError.class)
     void keepsAVoterThatRecoveredAfterTheCommandWhenAReturningSiteJoins() {
         rebootWithoutTheSurvivor(4);
         forceRecovery(2, 3);
@@ -146,7 +143,8 @@ class AbandonedIncarnationTest {
         wiped.forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
         cluster.runUntil(() -> wiped.stream()
                 .noneMatch(node -> node.consensus.listBlockedRecoveries().isEmpty()));
-        wiped.forEach(node -> node.consensus.forceRecovery());
+        cluster.forceRecovery(
+                cluster.nodes.stream().filter(node -> node.consensus != null).toList());
         cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
         cluster.commitEntries(0, 1);
         cluster.runFor(1_000);

@@ -25,7 +25,7 @@ class FrameFuzzTest {
                 new Message.ReadRequest(5),
                 new Message.ReadReply(5, id),
                 new Message.RecoveryRequest(-6),
-                new Message.RecoveryReply(-6, DiskState.LOST, id),
+                new Message.RecoveryReply(-6, DiskState.LOST, id, true),
                 new Message.FetchRequest(7, id),
                 new Message.FetchReply(7, 2, id, slice),
                 new Message.LogExtension(slice));

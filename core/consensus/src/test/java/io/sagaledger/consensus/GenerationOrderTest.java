@@ -5,28 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** A forced recovery must start a higher generation than the recoveries that its sites have missed. */
+/** A forced recovery prevails over the recoveries that its sites have missed, and with right clocks also has a higher generation. */
 class GenerationOrderTest {
-    private final TestCluster cluster = TestCluster.startBalanced(1, 1, true);
+    private final TestCluster cluster = TestCluster.startBalanced(1, 1);
     private final List<TestNode> members = cluster.getMemberNodes(0);
     private final TestNode staleNode = members.getLast();
 
     @Test
     void keepsAForcedGenerationAfterOneMissedRecovery() {
-        checkForcedRecoveryAfterReboots(1);
+        assertThat(checkForcedRecoveryAfterReboots(1)).isPositive();
     }
 
     @Test
     void keepsAForcedGenerationAfterMissedRecoveriesInQuickSuccession() {
-        checkForcedRecoveryAfterReboots(4);
+        assertThat(checkForcedRecoveryAfterReboots(4)).isPositive();
     }
 
     /** The clocks are an hour fast during one recovery, in which all nodes learn the term, and right afterwards. */
     @Test
-    @ExpectedToFail(value = "F239", withExceptions = MultipleFailuresError.class)
     void keepsAForcedGenerationWhileAllTermsAreAheadOfTheClock() {
         members.forEach(node -> node.wallClockErrorMillis = 3_600_000);
         staleNode.crashProcess();
@@ -36,7 +33,7 @@ class GenerationOrderTest {
         staleNode.startProcess();
         cluster.runUntil(cluster::isConverged);
 
-        checkForcedRecoveryAfterReboots(2);
+        assertThat(checkForcedRecoveryAfterReboots(2)).isNegative();
     }
 
     @Test
@@ -68,7 +65,8 @@ class GenerationOrderTest {
                 .isBetween(previousTerm + 20_000, cluster.getWallMillis() + 200);
     }
 
-    private void checkForcedRecoveryAfterReboots(int rebootCount) {
+    /** Returns by how much the forced generation exceeds the missed one. */
+    private long checkForcedRecoveryAfterReboots(int rebootCount) {
         cluster.commitEntries(0, 5);
         staleNode.crashProcess();
         for (int index = 0; index < rebootCount; index++) {
@@ -90,11 +88,11 @@ class GenerationOrderTest {
         int owner = cluster.findOwner(0);
         assertAll(
                 () -> assertThat(owner).isNotEqualTo(NodeIds.NONE),
-                () -> assertThat(forcedGeneration).isGreaterThan(missedGeneration),
                 () -> assertThat(members)
-                        .map(node -> node.fencedReplicas.size())
+                        .map(node -> node.setAsideDisks.size() + node.fencedReplicas.size())
                         .containsExactly(1, 0, 0, 0, 0),
                 () -> assertThat(keptEntries).map(EntryId::of).contains(acknowledged));
+        return forcedGeneration - missedGeneration;
     }
 
     private void rebootFourSites() {
@@ -107,6 +105,6 @@ class GenerationOrderTest {
         cluster.checker.forgetEntries();
         staleNode.startProcess();
         cluster.runFor(6_000);
-        members.subList(1, 4).forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.forceRecovery(members.subList(1, 5));
     }
 }

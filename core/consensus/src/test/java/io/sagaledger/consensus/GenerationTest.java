@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,17 +17,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Recoveries that finish without every site, and the return of the absent sites. */
-@ParameterizedClass(name = "storesAnnouncements={0}")
-@ValueSource(booleans = {false, true})
 class GenerationTest {
     private final TestCluster cluster;
     private final List<TestNode> members;
 
-    GenerationTest(boolean storesAnnouncements) {
-        cluster = TestCluster.startBalanced(1, 1, storesAnnouncements);
+    GenerationTest() {
+        cluster = TestCluster.startBalanced(1, 1);
         members = cluster.getMemberNodes(0);
     }
 
+    /** An earlier release forced the recovery, so the absent sites return with their data. */
     @ParameterizedTest
     @CsvSource({"false,false,1", "false,true,1", "true,false,1", "true,true,1", "true,true,300", "false,false,300"})
     void fencesReplicasThatHoldAbandonedEntries(boolean restarts, boolean hasCheckpoint, int newEntryCount) {
@@ -44,6 +42,7 @@ class GenerationTest {
         if (restarts) {
             members.subList(0, 2).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
         }
+        cluster.ignoresRecoveryIds = true;
         cluster.healNetwork();
 
         checkProgress();
@@ -69,6 +68,7 @@ class GenerationTest {
         checkProgress();
     }
 
+    /** An earlier release forced both. */
     @Test
     void prefersTheLaterOfTwoIndependentForcedRecoveries() {
         commitOnFirstThreeSites(5);
@@ -80,6 +80,7 @@ class GenerationTest {
         cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
         cluster.runFor(1_000);
 
+        cluster.ignoresRecoveryIds = true;
         cluster.healNetwork();
 
         checkProgress();
@@ -234,13 +235,14 @@ class GenerationTest {
                         WalRecordType.HARD_STATES,
                         WalRecordType.LOG_RESET,
                         WalRecordType.GROUP_REMOVAL,
-                        WalRecordType.COMMIT_RECORDS)
+                        WalRecordType.COMMIT_RECORDS,
+                        WalRecordType.RECOVERY_ID)
                 .forEach(writer::writeCode);
         new CommitRecord(7, new EntryId(9, 8), Lineage.INITIAL.withFork(new Lineage.Fork(9, new EntryId(2, 5))))
                 .writeTo(writer);
 
         assertThat(HexFormat.of().formatHex(writer.toByteArray()))
-                .isEqualTo("00010203" + "0001020304" + "07090801090205");
+                .isEqualTo("00010203" + "000102030405" + "07090801090205");
     }
 
     private void commitOnFirstThreeSites(int entryCount) {
@@ -260,7 +262,9 @@ class GenerationTest {
         cluster.isolateNodes(absentSites);
         wiped.restartWithDisk(new TestDisk(), DiskState.LOST);
         cluster.runUntil(() -> !wiped.consensus.listBlockedRecoveries().isEmpty());
-        wiped.consensus.forceRecovery();
+        cluster.forceRecovery(members.stream()
+                .filter(node -> !List.of(absentSites).contains(node.id))
+                .toList());
     }
 
     private void checkProgress() {
@@ -322,7 +326,7 @@ class GenerationTest {
         members.getFirst().crashProcess();
         cluster.runFor(1_000);
         cluster.checker.allowsLoss = true;
-        members.subList(1, 5).forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.forceRecovery(members.subList(1, 5));
         cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
         cluster.commitEntries(0, 1);
     }
@@ -338,8 +342,6 @@ class GenerationTest {
         cluster.runFor(downtimeMillis);
         members.getFirst().diskStalledUntilMillis = 0;
         members.getFirst().startProcess();
-        cluster.runFor(6_000);
-        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
         checkProgress();
 
         assertThat(members.getLast().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
@@ -347,32 +349,23 @@ class GenerationTest {
                 .contains(EntryId.of(acknowledged));
     }
 
-    /** Either too few sites are connected for the command, or they are cut off directly after it. Two stale sites then return first. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void losesNoEntryToAnEarlierForcedRecoveryThatHadNoEffect(boolean isolatesAfterTheCommand) {
+    /** Sites 2 to 4 were the participants. Site 2 returns from a copy that it took before it had recovered, and the other two lag. */
+    @Test
+    void endsThePlannedQuorumWithTheStartOfTheGeneration() {
         commitOnFirstThreeSites(5);
-        LogPosition acknowledged = members.getFirst().delivered.get(0);
-        cluster.checker.allowsLoss = true;
-        TestNode wiped = members.get(2);
-        members.subList(0, 2).forEach(TestNode::crashProcess);
-        wiped.restartWithDisk(new TestDisk(), DiskState.LOST);
-        if (isolatesAfterTheCommand) {
-            cluster.healNetwork();
-        }
-        cluster.runUntil(() -> !wiped.consensus.listBlockedRecoveries().isEmpty());
-
-        wiped.consensus.forceRecovery();
-        cluster.isolateNodes(2);
-        cluster.runFor(60_000);
+        forceRecoveryWithout(2, 0, 1);
+        cluster.runFor(20);
+        TestDisk oldCopy = members.get(2).disk.copyAfterCrash(0);
         cluster.healNetwork();
-        cluster.runFor(10_000);
-        members.subList(0, 2).forEach(TestNode::startProcess);
         checkProgress();
+        commitOnFirstThreeSites(5);
+        members.subList(0, 2).forEach(TestNode::crashProcess);
+        cluster.healNetwork();
 
-        assertThat(wiped.consensus.findCommittedEntries(0, 0, Long.MAX_VALUE))
-                .map(EntryId::of)
-                .contains(EntryId.of(acknowledged));
+        members.get(2).restartWithDisk(oldCopy, DiskState.LOST);
+        cluster.runFor(20_000);
+
+        assertThat(members.get(2).consensus.listBlockedRecoveries()).containsExactly(0);
     }
 
     /** Returns a committed entry that only site 0, whose syncs hang, still has. Site 1 is stale, and the others have lost their disks. */
@@ -385,13 +378,13 @@ class GenerationTest {
         members.subList(2, 5).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
         cluster.healNetwork();
         cluster.runFor(6_000);
-        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.forceRecovery(members);
         return acknowledged;
     }
 
-    /** The absent sites crash before they record the commit. With a short delay, they return before the generation has committed. */
+    /** The absent sites crash before they record the commit. */
     @ParameterizedTest
-    @ValueSource(ints = {600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 5_000})
+    @ValueSource(ints = {600, 5_000})
     void fencesReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
         cluster.isolateNodes(3, 4);
         cluster.commitEntries(0, 1);
@@ -400,6 +393,9 @@ class GenerationTest {
         forceRecoveryWithout(2, 0, 1);
         cluster.runFor(returnDelayMillis);
 
+        // As after a forced recovery of an earlier release.
+        cluster.runUntil(() -> members.get(2).consensus.getGeneration() > 0);
+        cluster.ignoresRecoveryIds = true;
         cluster.healNetwork();
         checkProgress();
 
@@ -514,7 +510,7 @@ class GenerationTest {
 
         cluster.isolateNodes(0);
         cluster.runFor(1_000);
-        members.forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
+        cluster.forceRecovery(members);
         cluster.runFor(3_000);
         cluster.healNetwork();
         checkProgress();
@@ -526,20 +522,16 @@ class GenerationTest {
 
     @Test
     void keepsTheEntriesOfASurvivorThatLoadsItsCheckpointsDuringAForcedRecovery() {
-        cluster.isolateNodes(1);
-        cluster.commitEntries(0, 20);
-        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        LogPosition acknowledged = forceRecoveryBesideStalledSurvivor();
         cluster.checker.allowsLoss = true;
         members.getFirst().crashProcess();
-        for (TestNode node : members.subList(2, 5)) {
-            node.restartWithDisk(new TestDisk(), DiskState.LOST);
+        members.getFirst().diskStalledUntilMillis = 0;
+        for (TestNode node : members.subList(1, 5)) {
             node.consensus.setTransportStatus(new TransportStatus(Set.of(), Long.MAX_VALUE, Set.of(0, 1, 2, 3, 4)));
         }
-        cluster.healNetwork();
-        cluster.runFor(6_000);
 
-        members.subList(2, 5).forEach(node -> node.enqueueInput(node.consensus::forceRecovery));
         cluster.runFor(30_000);
+        assertThat(members.getLast().consensus.listActivePeers(0)).contains(0);
         members.getFirst().startProcess();
         checkProgress();
 

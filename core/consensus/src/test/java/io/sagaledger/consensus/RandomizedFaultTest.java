@@ -8,15 +8,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Safety under random faults, then liveness. Select seeds with -Dconsensus.firstSeed and -Dconsensus.seedCount. */
-@ParameterizedClass(name = "storesAnnouncements={0}")
-@ValueSource(booleans = {false, true})
 class RandomizedFaultTest {
     private static final int GROUP_COUNT = 2;
     private static final long FAULT_PHASE_MILLIS = 40_000;
@@ -24,9 +19,6 @@ class RandomizedFaultTest {
     private final Map<Integer, TestDisk> diskCopies = new HashMap<>();
     /** Sites that lost data and have not recovered all groups. The protocol tolerates two. */
     private final Set<Integer> lostSites = new TreeSet<>();
-
-    @Parameter
-    boolean storesAnnouncements;
 
     private TestCluster cluster;
     private SplittableRandom random;
@@ -40,7 +32,7 @@ class RandomizedFaultTest {
     @MethodSource("getSeeds")
     void staysSafeUnderFaultsAndConvergesAfterwards(long seed) {
         try {
-            cluster = TestCluster.startBalanced(seed, GROUP_COUNT, storesAnnouncements);
+            cluster = TestCluster.startBalanced(seed, GROUP_COUNT);
             random = cluster.random;
             runFaultPhase();
             removeFaults();

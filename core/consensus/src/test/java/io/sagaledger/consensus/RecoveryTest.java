@@ -4,21 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with intact, old and empty disks. {@link SafetyChecker} fails any run that loses a committed entry. */
-@ParameterizedClass(name = "storesAnnouncements={0}")
-@ValueSource(booleans = {false, true})
 class RecoveryTest {
     private final TestCluster cluster;
     private final List<TestNode> members;
 
-    RecoveryTest(boolean storesAnnouncements) {
-        cluster = TestCluster.startBalanced(1, 1, storesAnnouncements);
+    RecoveryTest() {
+        cluster = TestCluster.startBalanced(1, 1);
         members = cluster.getMemberNodes(0);
     }
 
@@ -98,7 +95,7 @@ class RecoveryTest {
         cluster.runFor(20_000);
         assertThat(List.of(0, 1, 2)).allMatch(this::isRecovering);
 
-        members.getFirst().consensus.forceRecovery();
+        cluster.forceRecovery(members);
 
         checkProgress();
     }
@@ -197,7 +194,7 @@ class RecoveryTest {
 
     @Test
     void startsFromRestoredCheckpointWithEmptyWal() {
-        var restored = new TestCluster(2, 1, cluster.storesAnnouncements);
+        var restored = new TestCluster(2, 1);
         var checkpoint = new LogPosition(1_000, 7, restored.getWallMillis() + 60_000);
         for (TestNode node : restored.getMemberNodes(0)) {
             node.disk.checkpoints.put(0, checkpoint);
@@ -282,7 +279,8 @@ class RecoveryTest {
         cluster.replaceNode(0);
         members.subList(1, 5).forEach(cluster::announceMembers);
         TestNode replacement = cluster.getMemberNodes(0).getFirst();
-        cluster.runUntil(() -> replacement.consensus.getLastPosition(0).index() > 0);
+        cluster.runUntil(
+                () -> replacement.consensus.listInventories().getFirst().last().index() > 0);
         TestDisk oldCopy = replacement.disk.copyAfterCrash(0);
         cluster.runUntil(() -> cluster.isConverged() && cluster.isBalanced());
         cluster.isolateNodes(3, 4);
@@ -291,7 +289,7 @@ class RecoveryTest {
         replacement.restartWithDisk(oldCopy, diskState);
         cluster.healNetwork();
 
-        cluster.runUntil(() -> replacement.consensus.tryAbandonRecovery(0, replaced.id, LogPosition.INITIAL));
+        cluster.runUntil(() -> replacement.consensus.tryAbandonRecovery(0, replaced.id));
         replacement.crashProcess();
         cluster.members[0][0] = replaced.id;
         replaced.startProcess();

@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Five sites on a simulated WAN, advanced in steps of one millisecond. Node ids 0 to 4 equal their sites. */
@@ -27,9 +29,6 @@ final class TestCluster {
 
     final SplittableRandom random;
     final int groupCount;
-    /** True from feature level 4. */
-    final boolean storesAnnouncements;
-
     final int[][] members;
     final List<TestNode> nodes = new ArrayList<>();
     final SafetyChecker checker = new SafetyChecker();
@@ -42,6 +41,9 @@ final class TestCluster {
     boolean usesDefaultConfig;
     /** The probability of each of loss, delay and delayed duplication of a frame. */
     double frameFaultProbability;
+
+    /** As in a cluster whose forced recovery an earlier release ran: the absent nodes return with their data. */
+    boolean ignoresRecoveryIds;
 
     /** 0 for no limit. */
     double dataBytesPerMillisecond;
@@ -56,11 +58,6 @@ final class TestCluster {
     private boolean[][] blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
 
     TestCluster(long seed, int groupCount) {
-        this(seed, groupCount, true);
-    }
-
-    TestCluster(long seed, int groupCount, boolean storesAnnouncements) {
-        this.storesAnnouncements = storesAnnouncements;
         this.random = new SplittableRandom(seed);
         this.groupCount = groupCount;
         members = new int[groupCount][];
@@ -71,11 +68,7 @@ final class TestCluster {
     }
 
     static TestCluster startBalanced(long seed, int groupCount) {
-        return startBalanced(seed, groupCount, true);
-    }
-
-    static TestCluster startBalanced(long seed, int groupCount, boolean storesAnnouncements) {
-        var cluster = new TestCluster(seed, groupCount, storesAnnouncements);
+        var cluster = new TestCluster(seed, groupCount);
         cluster.getMemberNodes(0).forEach(TestNode::startProcess);
         cluster.runUntil(cluster::isBalanced);
         cluster.runFor(500);
@@ -125,8 +118,9 @@ final class TestCluster {
         sentBytes += frame.length;
         maxFrameBytes = Math.max(maxFrameBytes, frame.length);
         TestNode receiver = getNode(destination);
+        long recoveryId = getNode(source).disk.recovery.id();
         Runnable delivery = () -> {
-            if (!blocked[source][destination]) {
+            if (!blocked[source][destination] && (ignoresRecoveryIds || receiver.disk.recovery.id() == recoveryId)) {
                 receiver.enqueueInput(() -> receiver.consensus.onFrame(source, frame));
             }
         };
@@ -257,6 +251,46 @@ final class TestCluster {
             members[group][site] = replacement.id;
             replacement.consensus.addGroup(replacement.openGroup(group));
         }
+    }
+
+    /** Does what placement does with a plan: restarts {@code participants} with it, and later each other node without its data. */
+    void forceRecovery(List<TestNode> participants) {
+        long maxTerm = participants.stream()
+                .flatMap(node -> node.consensus.listInventories().stream())
+                .mapToLong(ReplicaInventory::term)
+                .max()
+                .orElseThrow();
+        var plan = new PlannedRecovery(
+                nowMillis,
+                Generations.selectForcedTerm(
+                        maxTerm, participants.getFirst().consensus.getWallMillis()),
+                participants.stream().map(node -> node.id).collect(Collectors.toSet()));
+        for (TestNode node : participants) {
+            node.crashProcess();
+            node.disk.recovery = plan;
+            node.startProcess();
+        }
+        admitReturningNodes(plan);
+    }
+
+    private void admitReturningNodes(PlannedRecovery plan) {
+        List<TestNode> running =
+                nodes.stream().filter(node -> node.consensus != null).toList();
+        for (TestNode node : running) {
+            if (!ignoresRecoveryIds
+                    && node.disk.recovery.id() < plan.id()
+                    && running.stream()
+                            .anyMatch(peer -> peer.disk.recovery.id() == plan.id()
+                                    && peer.consensus.getGeneration() >= plan.generation()
+                                    && !blocked[peer.id][node.id])) {
+                node.crashProcess();
+                node.setAsideDisks.add(node.disk);
+                var empty = new TestDisk();
+                empty.recovery = new PlannedRecovery(plan.id(), plan.generation(), Set.of());
+                node.restartWithDisk(empty, DiskState.LOST);
+            }
+        }
+        scheduleEvent(200, () -> admitReturningNodes(plan));
     }
 
     void announceMembers(TestNode node) {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 final class TestDisk implements WalWriter {
     final TreeMap<Long, byte[]> records = new TreeMap<>();
     final Map<Integer, LogPosition> checkpoints = new TreeMap<>();
+    PlannedRecovery recovery = PlannedRecovery.NONE;
     DiskState diskState = DiskState.INTACT;
     long appendedPosition;
     long requestedPosition;
@@ -45,6 +46,7 @@ final class TestDisk implements WalWriter {
         copy.records.putAll(records.headMap(copy.appendedPosition, true));
         copy.checkpoints.putAll(checkpoints);
         copy.diskState = diskState;
+        copy.recovery = recovery;
         return copy;
     }
 

@@ -35,6 +35,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
 
     int snapshotCount;
     final List<FencedReplica> fencedReplicas = new ArrayList<>();
+    final List<TestDisk> setAsideDisks = new ArrayList<>();
     final List<AbandonedTail> savedTails = new ArrayList<>();
 
     /** Whether the copy of an abandoned tail never becomes durable. */
@@ -75,9 +76,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                         disk,
                         this));
         consensus.setFenceHandler(fenced -> enqueueInput(() -> rebuildReplica(fenced)));
-        if (cluster.storesAnnouncements) {
-            consensus.enableStoredAnnouncements();
-        }
+        consensus.setPlannedRecovery(disk.recovery);
         consensus.setTailHandler(tail -> enqueueInput(() -> saveTail(tail)));
         disk.records.forEach(consensus::replayWalRecord);
         List<GroupSpec> groups = new ArrayList<>();

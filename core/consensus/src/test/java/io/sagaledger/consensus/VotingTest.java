@@ -24,8 +24,8 @@ class VotingTest {
         sites.forEach(site -> replica.receiveAck(site, term, 0));
         replica.advanceTime(150);
         long nonce = replica.getSent(Message.RecoveryRequest.class).getLast().nonce();
-        sites.forEach(site ->
-                replica.receiveMessage(site, term, new Message.RecoveryReply(nonce, DiskState.INTACT, EMPTY_LOG)));
+        sites.forEach(site -> replica.receiveMessage(
+                site, term, new Message.RecoveryReply(nonce, DiskState.INTACT, EMPTY_LOG, false)));
         replica.syncWal();
         replica.advanceTime(20);
     }
@@ -113,7 +113,7 @@ class VotingTest {
 
         List.of(1, 2, 3)
                 .forEach(site -> replica.receiveMessage(
-                        site, 1, new Message.RecoveryReply(earlierNonce, DiskState.INTACT, EMPTY_LOG)));
+                        site, 1, new Message.RecoveryReply(earlierNonce, DiskState.INTACT, EMPTY_LOG, false)));
         completePendingSyncs();
         assertThat(replica.status.recovering()).isTrue();
 

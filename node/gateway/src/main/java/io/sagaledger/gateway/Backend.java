@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import java.util.Map;
@@ -68,4 +69,7 @@ public interface Backend {
 
     /** Returns the routes to serve besides the ledger API. Called once, at the start. */
     List<ExtraRoute> getExtraRoutes();
+
+    /** Adds {@code action} to the audit log once the cluster has a quorum. Does not block. */
+    void recordActionLater(RecordAction action);
 }

@@ -16,6 +16,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.audit.RecordAction;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -100,5 +101,10 @@ final class WarmUpBackend implements Backend {
     @Override
     public List<ExtraRoute> getExtraRoutes() {
         return List.of();
+    }
+
+    @Override
+    public void recordActionLater(RecordAction action) {
+        // The warm-up calls no extra route.
     }
 }

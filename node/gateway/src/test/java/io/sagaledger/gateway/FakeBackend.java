@@ -27,6 +27,7 @@ import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
@@ -62,6 +63,7 @@ import java.util.stream.Stream;
 
 /** A backend with canned responses. Accounts 1 to 3 belong to participants 1 to 3, and the one transfer goes from 1 to 2. */
 class FakeBackend implements Backend {
+    final List<RecordAction> deferredActions = new CopyOnWriteArrayList<>();
     static final HistoryOrigin HISTORY_ORIGIN = new HistoryOrigin("test", null);
     static final String OPERATOR_TOKEN = "operator-token";
     static final String PAYER_TOKEN = "payer-token";
@@ -374,5 +376,10 @@ class FakeBackend implements Backend {
                         Access.OPERATOR,
                         (_, _, _) ->
                                 CompletableFuture.completedFuture(HttpReply.ofProblem(ErrorCode.NO_QUORUM, "detail"))));
+    }
+
+    @Override
+    public void recordActionLater(RecordAction action) {
+        deferredActions.add(action);
     }
 }

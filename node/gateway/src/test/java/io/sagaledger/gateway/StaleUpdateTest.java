@@ -301,6 +301,7 @@ class StaleUpdateTest extends GatewayTestBase {
         Thread.sleep(2 * PAUSE_MILLIS);
 
         assertThat(exchangeRaw(formatPost("/v1/deferred"))).startsWith("HTTP/1.1 200");
+        assertThat(backend.deferredActions).hasSize(1);
     }
 
     private static String formatPost(String path) {

@@ -46,10 +46,6 @@ public record ClusterMap(
         return new ClusterMap(0, topology, nodes, Map.of(), Set.of(), Map.of());
     }
 
-    ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(newVersion, topology, nodes, addresses, drainedNodes, moves);
-    }
-
     ClusterMap withWorkerCount(int workerCount) {
         var changed =
                 new Topology(topology.sharding(), topology.initialNodesPerSite(), workerCount, topology.members());
@@ -74,7 +70,7 @@ public record ClusterMap(
     }
 
     /** Returns whether {@code node} must not delete a replica of {@code shard}: it is the voter, or its replacement has not recovered. */
-    boolean retainsReplica(int shard, int node) {
+    public boolean retainsReplica(int shard, int node) {
         Move move = moves.get(shard);
         return hasReplica(shard, node) || (move != null && move.source() == node);
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.placement;
 
+import com.google.protobuf.ByteString;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -14,15 +15,23 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The encoding of a {@link ClusterMap} in frames, files and the settings. */
-final class ClusterMapCodec {
+public final class ClusterMapCodec {
     private static final int FORMAT_VERSION = 1;
 
     private ClusterMapCodec() {}
 
-    static String encodeText(ClusterMap map) {
+    public static ByteString encodeBytes(ClusterMap map) {
         ByteWriter writer = new ByteWriter();
         writeMap(map, writer);
-        return Base64.getEncoder().encodeToString(writer.toByteArray());
+        return ByteString.copyFrom(writer.toByteArray());
+    }
+
+    public static ClusterMap decodeBytes(ByteString bytes) {
+        return readMap(new ByteReader(bytes.toByteArray()));
+    }
+
+    static String encodeText(ClusterMap map) {
+        return Base64.getEncoder().encodeToString(encodeBytes(map).toByteArray());
     }
 
     static ClusterMap decodeText(String text) {

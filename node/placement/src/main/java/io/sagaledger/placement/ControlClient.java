@@ -1,6 +1,5 @@
 package io.sagaledger.placement;
 
-import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -8,18 +7,17 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutProperty;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** An agent's requests to the shards. Results complete on the agent's thread. */
 final class ControlClient {
@@ -27,9 +25,14 @@ final class ControlClient {
     private final PlacementEnvironment environment;
     private final Supplier<ClusterMap> currentMap;
 
-    ControlClient(String clusterId, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
-        // A cluster that is restored from a backup has the original's settings, but not its nodes.
-        propertyName = "cluster_map." + clusterId;
+    ControlClient(
+            String clusterId,
+            RecoveryIdentity recovery,
+            PlacementEnvironment environment,
+            Supplier<ClusterMap> currentMap) {
+        // A cluster that is restored from a backup has the original's settings, but not its nodes. A forced recovery's
+        // plan replaces the committed map.
+        propertyName = recovery.qualifyName("cluster_map." + clusterId);
         this.environment = environment;
         this.currentMap = currentMap;
     }
@@ -42,42 +45,16 @@ final class ControlClient {
         return MapRevision.of(stored).isNewerThan(MapRevision.of(current)) ? stored : current;
     }
 
-    /** Returns the version of the map in {@code settings}, or 0 if they have none. */
-    long getCommittedVersion(Settings settings) {
-        String value = settings.properties().get(propertyName);
-        return value == null ? 0 : ClusterMapCodec.decodeText(value).version();
-    }
-
-    /** Commits {@code change} with a compare-and-set, and returns the new map. It runs again if only the map's version advanced meanwhile. */
+    /** Commits {@code change} with a compare-and-set, and returns the new map. */
     CompletableFuture<ClusterMap> commitChange(Consumer<ClusterMapBuilder> change) {
-        return readSettings().thenCompose(settings -> commitOrRepeatChange(settings, change));
-    }
-
-    private CompletableFuture<ClusterMap> commitOrRepeatChange(Settings settings, Consumer<ClusterMapBuilder> change) {
-        ClusterMap base = selectNewestMap(settings);
-        return commitChange(settings, change).exceptionallyCompose(failure -> {
-            if (!(failure.getCause() instanceof PlacementException refusal)
-                    || refusal.getCode() != ErrorCode.CONFLICT) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            return readSettings()
-                    .thenCompose(current -> isAdvancedUnchanged(base, selectNewestMap(current))
-                            ? commitOrRepeatChange(current, change)
-                            : CompletableFuture.failedFuture(failure));
-        });
-    }
-
-    /** Returns whether {@code current} is {@code base} with a later version, as {@link RecoveredMapCommitter} commits it. */
-    private static boolean isAdvancedUnchanged(ClusterMap base, ClusterMap current) {
-        return current.version() > base.version()
-                && MapRevision.of(base.withVersion(current.version())).equals(MapRevision.of(current));
+        return readSettings().thenCompose(settings -> commitChange(settings, change));
     }
 
     /** Fails with {@code CONFLICT} if the map has changed since {@code settings} were read. */
     CompletableFuture<ClusterMap> commitChange(Settings settings, Consumer<ClusterMapBuilder> change) {
         ClusterMapBuilder builder = new ClusterMapBuilder(selectNewestMap(settings));
         change.accept(builder);
-        ClusterMap changed = advanceVersion(builder.build(), settings.version());
+        ClusterMap changed = builder.build();
         String expectedValue = settings.properties().get(propertyName);
         // Health is checked between the read and the compare-and-set, so no other change can invalidate the check.
         List<CompletableFuture<ShardHealth>> queries =
@@ -85,50 +62,10 @@ final class ControlClient {
         return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
                     queries.forEach(query -> builder.checkMajority(query.join()));
-                    return putMap(expectedValue, changed);
+                    return executeRequest(
+                            new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)));
                 })
-                .thenCompose(committedVersion -> committedVersion > settings.version() + 1
-                        ? recommitMap(changed, committedVersion)
-                        : CompletableFuture.completedFuture(changed));
-    }
-
-    /**
-     * After a recovery, the version of the settings jumps beyond all lost ones. The version of {@code map} follows it, so that it exceeds
-     * that of any lost map, which an absent node may still gossip.
-     */
-    static ClusterMap advanceVersion(ClusterMap map, long settingsVersion) {
-        return settingsVersion < Settings.FIRST_RECOVERED_VERSION
-                ? map
-                : map.withVersion(Math.max(map.version(), settingsVersion));
-    }
-
-    /** A recovered control shard answers reads before its jump, and applies writes after it. {@code committed} may have missed that jump. */
-    private CompletableFuture<ClusterMap> recommitMap(ClusterMap committed, long settingsVersion) {
-        ClusterMap advanced = advanceVersion(committed, settingsVersion);
-        if (advanced.version() == committed.version()) {
-            return CompletableFuture.completedFuture(committed);
-        }
-        return putMap(ClusterMapCodec.encodeText(committed), advanced)
-                .thenApply(_ -> advanced)
-                .exceptionallyCompose(failure -> {
-                    if (!(failure.getCause() instanceof PlacementException refusal)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    // A change that has replaced the committed map read the settings after the jump.
-                    return refusal.getCode() == ErrorCode.CONFLICT
-                            ? CompletableFuture.completedFuture(committed)
-                            : CompletableFuture.failedFuture(new PlacementException(
-                                    ErrorCode.OUTCOME_UNKNOWN,
-                                    "The change is committed as map version=%d, but its advance to version=%d is not confirmed. Repeat the request."
-                                            .formatted(committed.version(), advanced.version())));
-                });
-    }
-
-    /** Returns the version of the settings that the write has created. */
-    private CompletableFuture<Long> putMap(@Nullable String expectedValue, ClusterMap map) {
-        return executeRequest(new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(map)))
-                .thenApply(response ->
-                        ((Response.SettingsExcerpt) response).excerpt().version());
+                .thenApply(_ -> changed);
     }
 
     CompletableFuture<Settings> readSettings() {
@@ -143,14 +80,11 @@ final class ControlClient {
     }
 
     /** Returns the moves whose new replica has abandoned its recovery; see {@code ConsensusNode.tryAbandonRecovery}. */
-    CompletableFuture<List<ClusterMap.Move>> abandonBlockedRecoveries(
-            Map<ClusterMap.Move, LogPosition> sourcePositionsByMove) {
+    CompletableFuture<List<ClusterMap.Move>> abandonBlockedRecoveries(List<ClusterMap.Move> moves) {
         CompletableFuture<List<ClusterMap.Move>> result = new CompletableFuture<>();
         environment.postToConsensus(consensus -> {
-            List<ClusterMap.Move> abandoned = sourcePositionsByMove.entrySet().stream()
-                    .filter(entry -> consensus.tryAbandonRecovery(
-                            entry.getKey().shard(), entry.getKey().source(), entry.getValue()))
-                    .map(Map.Entry::getKey)
+            List<ClusterMap.Move> abandoned = moves.stream()
+                    .filter(move -> consensus.tryAbandonRecovery(move.shard(), move.source()))
                     .toList();
             environment.postToAgent(() -> result.complete(abandoned));
         });

@@ -4,11 +4,11 @@ import io.sagaledger.codec.ByteWriter;
 import java.util.zip.CRC32C;
 
 /**
- * Orders cluster maps. A forced recovery can lose a version that some nodes have already stored, and the control shard then commits another
- * map with that version. The checksum makes every node choose the same one of the two.
+ * Orders the cluster maps of one recovery id. A revert that spreads by gossip alone can have the version of another map. The checksum makes every
+ * node choose the same one of the two.
  */
-record MapRevision(long version, long checksum) {
-    static MapRevision of(ClusterMap map) {
+public record MapRevision(long version, long checksum) {
+    public static MapRevision of(ClusterMap map) {
         // Version 0 follows from each node's own configuration, and so does the worker count of any version.
         if (map.version() == 0) {
             return new MapRevision(0, 0);
@@ -20,7 +20,7 @@ record MapRevision(long version, long checksum) {
         return new MapRevision(map.version(), checksum.getValue());
     }
 
-    boolean isNewerThan(MapRevision other) {
+    public boolean isNewerThan(MapRevision other) {
         return version == other.version ? checksum > other.checksum : version > other.version;
     }
 }

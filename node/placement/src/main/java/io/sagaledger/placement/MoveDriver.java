@@ -1,13 +1,9 @@
 package io.sagaledger.placement;
 
-import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,9 +19,6 @@ final class MoveDriver {
     private final int node;
     private final ControlClient control;
     private final FailureDetector failures;
-
-    /** The last entry of the replica that each move's source retains. A source reports none below feature level 4. */
-    private final Map<ClusterMap.Move, LogPosition> sourcePositionsByMove = new HashMap<>();
 
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
 
@@ -43,17 +36,12 @@ final class MoveDriver {
         this.failures = failures;
     }
 
-    void recordRetainedLogs(int source, List<AgentMessage.RetainedLog> logs) {
-        logs.forEach(log -> sourcePositionsByMove.put(new ClusterMap.Move(log.shard(), source, node), log.last()));
-    }
-
     /** Starts a round if {@code map} has moves to this node and the previous round has ended. Call it once per tick. */
     void advanceMoves(ClusterMap map, Consumer<ClusterMap> onChanged) {
         PlacementException.rethrowUnexpected(round, "a move");
         PlacementException.rethrowUnexpected(revertCheck, "the check of a move");
         PlacementException.rethrowUnexpected(revertCommit, "the revert of a move");
         List<ClusterMap.Move> incomingMoves = listIncomingMoves(map);
-        sourcePositionsByMove.keySet().retainAll(incomingMoves);
         if (incomingMoves.isEmpty()) {
             revertTicks = 0;
             return;
@@ -84,16 +72,12 @@ final class MoveDriver {
         }
     }
 
-    /** Returns the switched moves to this node whose source runs, each with the last entry that the source has reported. */
-    private Map<ClusterMap.Move, LogPosition> findRevertibleMoves(ClusterMap map) {
+    /** Returns the switched moves to this node whose source runs. */
+    private List<ClusterMap.Move> findRevertibleMoves(ClusterMap map) {
         List<Integer> runningNodes = failures.listHeardNodes(NodeIds.getSite(node));
-        Map<ClusterMap.Move, LogPosition> revertible = new LinkedHashMap<>();
-        for (ClusterMap.Move move : listIncomingMoves(map)) {
-            if (map.isSwitched(move) && runningNodes.contains(move.source())) {
-                revertible.put(move, sourcePositionsByMove.getOrDefault(move, LogPosition.INITIAL));
-            }
-        }
-        return revertible;
+        return listIncomingMoves(map).stream()
+                .filter(move -> map.isSwitched(move) && runningNodes.contains(move.source()))
+                .toList();
     }
 
     /** Checks health between the read and the compare-and-set, so no other move can invalidate the check. */

@@ -1,11 +1,18 @@
 package io.sagaledger.placement;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
-import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.placement.recovery.RecoveryAgent;
+import io.sagaledger.placement.recovery.RecoveryFile;
+import io.sagaledger.placement.recovery.RecoveryState;
+import io.sagaledger.placement.wire.AgentFrame;
+import io.sagaledger.placement.wire.FootprintReply;
+import io.sagaledger.placement.wire.Gossip;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
@@ -33,10 +40,16 @@ public final class PlacementAgent {
     /**
      * The agent's settings.
      *
-     * @param initialMap applies until the node has stored or received another
+     * @param recovery the result of {@link RecoveryFile#loadState}
      * @param rereplicationDelay how long a node of this site must be silent before this one takes its replicas; zero for never
      */
-    public record Config(String clusterId, int node, ClusterMap initialMap, Duration rereplicationDelay) {}
+    public record Config(
+            String clusterId,
+            int node,
+            long bootNonce,
+            int workerCount,
+            RecoveryState recovery,
+            Duration rereplicationDelay) {}
 
     private final int node;
     /** From the configuration. A stored or received map has the count that applied when it was written. */
@@ -48,7 +61,7 @@ public final class PlacementAgent {
     private final RemovedShardCleaner cleaner;
     private final ControlClient control;
     private final MoveDriver moves;
-    private final RecoveredMapCommitter recoveredMap;
+    private final RecoveryAgent recovery;
     private final FailureDetector failures;
     private final FootprintMeter meter;
     private final RereplicationDriver rereplication;
@@ -62,17 +75,19 @@ public final class PlacementAgent {
             Config config, StorageFileSystem fileSystem, NodeStorage storage, PlacementEnvironment environment)
             throws IOException {
         node = config.node();
-        workerCount = config.initialMap().topology().workerCount();
+        workerCount = config.workerCount();
         this.environment = environment;
-        file = new ClusterMapFile(fileSystem);
-        map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
+        file = new ClusterMapFile(fileSystem, config.recovery().identity());
+        map = Objects.requireNonNullElse(file.readMap(), config.recovery().map())
+                .withWorkerCount(workerCount);
         revision = MapRevision.of(map);
-        control = new ControlClient(config.clusterId(), environment, this::getMap);
+        control = new ControlClient(config.clusterId(), config.recovery().identity(), environment, this::getMap);
         cleaner = new RemovedShardCleaner(storage, control, environment);
         replicas = new ReplicaSet(node, storage, cleaner, environment, this::getMap);
         failures = new FailureDetector(node);
         moves = new MoveDriver(node, control, failures);
-        recoveredMap = new RecoveredMapCommitter(control, environment);
+        recovery = new RecoveryAgent(
+                node, config.bootNonce(), config.recovery(), new RecoveryFile(fileSystem), environment, this::getMap);
         meter = new FootprintMeter(node, control, environment);
         rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;
@@ -90,9 +105,7 @@ public final class PlacementAgent {
 
     /** Starts {@code consensus}, which has replayed its WAL and has no thread yet. */
     public void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
-        if (isLevel4Active()) {
-            consensus.enableStoredAnnouncements();
-        }
+        recovery.configureConsensus(consensus);
         replicas.startReplicas(consensus, diskState);
     }
 
@@ -140,9 +153,9 @@ public final class PlacementAgent {
                 }));
     }
 
-    /** Reports that the operator has forced this node's recoveries. The agent commits the map once the control shard serves. */
-    public void onRecoveryForced() {
-        recoveredMap.scheduleCommit();
+    /** Thread-safe. */
+    public RecoveryAgent getRecovery() {
+        return recovery;
     }
 
     /** Receives committed settings from any shard, in any order. */
@@ -156,96 +169,107 @@ public final class PlacementAgent {
     /** Handles a frame from the agent of {@code sourceNode}. */
     public void onFrame(int sourceNode, byte[] frame) {
         failures.recordFrame(sourceNode);
-        switch (AgentMessage.decodeFrame(frame)) {
-            case AgentMessage.Gossip(
-                    MapRevision peerRevision,
-                    List<Integer> heardNodes,
-                    List<AgentMessage.RetainedLog> retainedLogs) -> {
-                moves.recordRetainedLogs(sourceNode, retainedLogs);
-                failures.recordReport(heardNodes);
-                if (revision.isNewerThan(peerRevision)) {
-                    sendMap(sourceNode);
-                } else if (peerRevision.isNewerThan(revision)) {
-                    sendGossip(sourceNode);
-                }
+        AgentFrame message = decodeFrame(frame);
+        switch (message.getKindCase()) {
+            case GOSSIP -> onGossip(sourceNode, message.getGossip());
+            case NEWER_MAP -> onMap(sourceNode, ClusterMapCodec.decodeBytes(message.getNewerMap()));
+            case FOOTPRINT_QUERY -> sendFootprint(sourceNode, message.getFootprintQuery());
+            case FOOTPRINT_REPLY -> {
+                FootprintReply reply = message.getFootprintReply();
+                rereplication.onFootprint(
+                        map,
+                        reply.getShard(),
+                        new Footprint(reply.getHeapBytes(), reply.getDiskBytes()),
+                        this::adoptMap);
             }
-            case AgentMessage.NewerMap(ClusterMap peerMap) -> {
-                adoptMap(peerMap);
-                if (!map.nodes().contains(sourceNode)) {
-                    // A forced recovery can have lost its registration. Three such nodes would serve the abandoned
-                    // generation.
-                    environment.addNonMember(sourceNode, peerMap);
-                    sendMap(sourceNode);
-                }
-            }
-            case AgentMessage.FootprintQuery(int shard) -> sendFootprint(sourceNode, shard);
-            case AgentMessage.FootprintReply(int shard, Footprint footprint) ->
-                rereplication.onFootprint(map, shard, footprint, this::adoptMap);
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    private static AgentFrame decodeFrame(byte[] frame) {
+        try {
+            return AgentFrame.parseFrom(frame);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new MalformedDataException("invalid placement frame: " + exception.getMessage());
+        }
+    }
+
+    private void onGossip(int sourceNode, Gossip gossip) {
+        failures.recordReport(gossip.getHeardNodesList());
+        var peerRevision = new MapRevision(gossip.getMapVersion(), gossip.getMapChecksum());
+        if (revision.isNewerThan(peerRevision)) {
+            sendMap(sourceNode);
+        } else if (peerRevision.isNewerThan(revision)) {
+            sendGossip(sourceNode);
+        }
+    }
+
+    private void onMap(int sourceNode, ClusterMap peerMap) {
+        adoptMap(peerMap);
+        if (!map.nodes().contains(sourceNode)) {
+            // It was removed while it was down, and would otherwise keep its replicas.
+            environment.addNonMember(sourceNode, peerMap);
+            sendMap(sourceNode);
         }
     }
 
     /** Gossips with one peer, and starts and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
     public void onTick() {
+        if (recovery.isRestarting()) {
+            return;
+        }
         failures.onTick(map.nodes());
+        recovery.onTick(this::isHeard);
         List<Integer> peers =
                 map.nodes().stream().filter(other -> other != node).toList();
         gossipIndex = (gossipIndex + 1) % peers.size();
         int peer = peers.get(gossipIndex);
         sendGossip(peer);
-        if (map.version() > 0 && !failures.listHeardNodes(NodeIds.getSite(peer)).contains(peer)) {
+        if (map.version() > 0 && !isHeard(peer)) {
             // A node whose map has no current address of any peer cannot ask for a newer one.
             sendMap(peer);
         }
-        if (isLevel4Active()) {
-            environment.postToConsensus(ConsensusNode::enableStoredAnnouncements);
-            reportRetainedLogs();
-        }
         moves.advanceMoves(map, this::adoptMap);
-        recoveredMap.advanceCommit(this::adoptMap);
         rereplication.onTick(map);
         cleaner.onTick();
     }
 
-    private boolean isLevel4Active() {
-        return environment.getFeatureLevel() >= FeatureLevel.LEVEL_4;
-    }
-
-    /** Tells the destination of each switched move from this node how much the replica here holds. */
-    private void reportRetainedLogs() {
-        for (ClusterMap.Move move : map.moves().values()) {
-            if (move.source() == node && map.isSwitched(move)) {
-                environment.postToConsensus(consensus -> {
-                    var log = new AgentMessage.RetainedLog(move.shard(), consensus.getLastPosition(move.shard()));
-                    environment.postToAgent(() -> sendGossip(move.destination(), List.of(log)));
-                });
-            }
-        }
+    private boolean isHeard(int peer) {
+        return failures.listHeardNodes(NodeIds.getSite(peer)).contains(peer);
     }
 
     private void sendGossip(int peer) {
-        sendGossip(peer, List.of());
-    }
-
-    private void sendGossip(int peer, List<AgentMessage.RetainedLog> retainedLogs) {
-        environment.sendFrame(
+        sendFrame(
                 peer,
-                new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer)), retainedLogs)
-                        .encodeFrame());
+                AgentFrame.newBuilder()
+                        .setGossip(Gossip.newBuilder()
+                                .setMapVersion(revision.version())
+                                .setMapChecksum(revision.checksum())
+                                .addAllHeardNodes(failures.listHeardNodes(NodeIds.getSite(peer)))));
     }
 
     private void sendMap(int peer) {
-        environment.sendFrame(peer, new AgentMessage.NewerMap(map).encodeFrame());
+        sendFrame(peer, AgentFrame.newBuilder().setNewerMap(ClusterMapCodec.encodeBytes(map)));
     }
 
     private void sendFootprint(int peer, int shard) {
         PlacementException.rethrowUnexpected(footprintReply, "a footprint query");
         footprintReply = meter.measureReplica(shard)
-                .thenAccept(result -> result.ifPresent(footprint ->
-                        environment.sendFrame(peer, new AgentMessage.FootprintReply(shard, footprint).encodeFrame())));
+                .thenAccept(result -> result.ifPresent(footprint -> sendFrame(
+                        peer,
+                        AgentFrame.newBuilder()
+                                .setFootprintReply(FootprintReply.newBuilder()
+                                        .setShard(shard)
+                                        .setHeapBytes(footprint.heapBytes())
+                                        .setDiskBytes(footprint.diskBytes())))));
+    }
+
+    private void sendFrame(int peer, AgentFrame.Builder frame) {
+        environment.sendFrame(peer, frame.build().toByteArray());
     }
 
     private void adoptMap(ClusterMap candidate) {
-        if (!MapRevision.of(candidate).isNewerThan(revision)) {
+        if (recovery.isRestarting() || !MapRevision.of(candidate).isNewerThan(revision)) {
             return;
         }
         try {

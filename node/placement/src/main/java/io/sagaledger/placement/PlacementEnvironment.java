@@ -17,14 +17,19 @@ public interface PlacementEnvironment {
     /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
     void sendFrame(int node, byte[] frame);
 
-    /** Makes {@link #sendFrame} reach {@code node}, which is not in the current map, if {@code olderMap} or the configuration has its address. */
+    /** Makes frames reach {@code node}, which is not in the current map, if {@code olderMap} or the configuration has its address. */
     void addNonMember(int node, ClusterMap olderMap);
 
     /** Returns the heap that this node's tables may use, and the free space of its data volume. */
     Footprint measureCapacity();
 
-    /** Returns the highest feature level that this node knows its cluster to use. */
-    int getFeatureLevel();
+    /** Like {@link #sendFrame}, but for the recovery agent of {@code node}, which receives it whatever its recovery id. */
+    void sendRecoveryFrame(int node, byte[] frame);
+
+    /** Stops the node as a crash would and starts it again, without blocking. */
+    void restartNode();
+
+    long getNanoTime();
 
     /** Returns the size of the files of the local replica of {@code shard}. */
     long measureDiskBytes(int shard);

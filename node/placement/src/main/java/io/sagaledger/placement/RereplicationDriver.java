@@ -2,6 +2,7 @@ package io.sagaledger.placement;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
+import io.sagaledger.placement.wire.AgentFrame;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,7 +76,8 @@ final class RereplicationDriver {
             // ones.
             int shard =
                     shards.get((int) ((tickCount / TICKS_PER_ATTEMPT + NodeIds.getIndexInSite(node)) % shards.size()));
-            byte[] query = new AgentMessage.FootprintQuery(shard).encodeFrame();
+            byte[] query =
+                    AgentFrame.newBuilder().setFootprintQuery(shard).build().toByteArray();
             Arrays.stream(map.topology().members()[shard])
                     .filter(member -> NodeIds.getSite(member) != site)
                     .forEach(member -> environment.sendFrame(member, query));

@@ -2,10 +2,10 @@ package io.sagaledger.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
@@ -18,8 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ClusterMapTest {
     private static final int S1N1 = NodeIds.parse("s1n1");
@@ -56,22 +54,21 @@ class ClusterMapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F245", withExceptions = MultipleFailuresError.class)
-    void prefersACommittedMapToOneOfALostGenerationWhoseClocksWereAhead() {
-        long settingsVersion = 2 * Settings.FIRST_RECOVERED_VERSION;
-        long versionsPerHour = 16 * 3_600;
-        ClusterMap lost = ControlClient.advanceVersion(MOVING, settingsVersion + versionsPerHour);
-        ClusterMap committed = ControlClient.advanceVersion(
-                applyChange(INITIAL, builder -> builder.putNode(S2N2, ADDRESS)), settingsVersion);
+    void ignoresAMapThatWasCommittedBeforeAForcedRecovery() {
+        Settings settings = Settings.EMPTY.withProperties(Map.of("cluster_map.id", ClusterMapCodec.encodeText(MOVING)));
+        var forced = new RecoveryIdentity(7, 20_000, 7, 20_000, Set.of(0L));
 
-        ClusterMap selected = selectNewestMap(lost, committed);
-
-        assertAll(() -> assertThat(selected.addresses()).containsEntry(S2N2, ADDRESS));
+        assertThat(new ControlClient("id", RecoveryIdentity.INITIAL, null, () -> INITIAL)
+                        .selectNewestMap(settings)
+                        .version())
+                .isEqualTo(MOVING.version());
+        assertThat(new ControlClient("id", forced, null, () -> INITIAL).selectNewestMap(settings))
+                .isSameAs(INITIAL);
     }
 
     private static ClusterMap selectNewestMap(ClusterMap current, ClusterMap stored) {
         Settings settings = Settings.EMPTY.withProperties(Map.of("cluster_map.id", ClusterMapCodec.encodeText(stored)));
-        return new ControlClient("id", null, () -> current).selectNewestMap(settings);
+        return new ControlClient("id", RecoveryIdentity.INITIAL, null, () -> current).selectNewestMap(settings);
     }
 
     @Test
@@ -133,7 +130,7 @@ class ClusterMapTest {
             builder.putNode(S2N2, ADDRESS);
             builder.drainNodes(List.of(S1N1));
         });
-        ClusterMapFile file = new ClusterMapFile(new LocalFileSystem(directory));
+        ClusterMapFile file = new ClusterMapFile(new LocalFileSystem(directory), RecoveryIdentity.INITIAL);
         file.writeMap(map);
         assertThat(file.readMap()).usingRecursiveComparison().isEqualTo(map);
 

@@ -2,7 +2,6 @@ package io.sagaledger.server;
 
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.gateway.Release;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.access.OperatorTokenFile;
@@ -22,7 +21,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,18 +51,10 @@ public final class Node implements AutoCloseable {
                 context.config, context.threads, context.archivePorts, context.logClock::getTimeMillis);
     }
 
-    /**
-     * Starts a node and returns once its API listens; it becomes ready later.
-     *
-     * @param onFatalError receives uncaught errors and failed disk writes on any thread, and must end the process
-     */
-    public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
-        return start(config, Release.CURRENT, new Watchdog(), onFatalError);
-    }
-
-    static Node start(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> onFatalError)
-            throws IOException {
-        Node node = new Node(new NodeContext(config, release, watchdog, onFatalError));
+    /** Starts a node and returns once its API listens; it becomes ready later. */
+    static Node start(NodeSupervisor supervisor, Watchdog watchdog) throws IOException {
+        NodeConfig config = supervisor.config;
+        Node node = new Node(new NodeContext(supervisor, watchdog));
         try {
             node.startComponents();
             return node;
@@ -140,6 +130,7 @@ public final class Node implements AutoCloseable {
         context.threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
         startRetentionMigration();
         startBackup();
+        context.threads.scheduleTask(DeferredAuditLog.RETRY_INTERVAL, context.auditLog::submitNextAction);
         hasUnsentResponses = api.startGateway()::hasUnsentResponses;
     }
 

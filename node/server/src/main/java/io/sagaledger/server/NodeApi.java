@@ -19,6 +19,7 @@ import io.sagaledger.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,10 +92,18 @@ final class NodeApi {
                 threads.workers.getFirst(),
                 context.topology.sharding().getGroupCount());
         ClusterRoutes clusterRoutes = new ClusterRoutes(
-                config, context.membership, threads.placement, threads.consensus, finalizer, context.tls);
+                config,
+                context.membership,
+                context.recoveryIdentity,
+                threads.placement,
+                threads.consensus,
+                finalizer,
+                context.tls);
         return new NodeBackend(
                 context.requests,
                 context.operatorTokens,
+                this::refreshOperatorTokens,
+                context.auditLog,
                 context.featureLevel,
                 context.logClock,
                 monitoring.health,
@@ -107,5 +116,13 @@ final class NodeApi {
                                 clusterRoutes.createRoutes())
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    /** The participants of an interrupted forced recovery can be a majority only together with those that have not stored its plan. */
+    private CompletableFuture<Boolean> refreshOperatorTokens() {
+        return context.operatorTokens.queryNodes(
+                context.recoveryIdentity.get().isEstablished()
+                        ? context.descriptions.listNodes()
+                        : context.descriptions.listNodesOfAnyRecovery());
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
@@ -20,12 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The node as its gateway sees it. */
 final class NodeBackend implements Backend {
 
     private final RequestDispatcher requests;
     private final OperatorTokenExchange operatorTokens;
+    private final Supplier<CompletableFuture<Boolean>> tokenRefresh;
+    private final DeferredAuditLog auditLog;
     private final ActiveFeatureLevel featureLevel;
 
     private final LogClock logClock;
@@ -38,6 +42,8 @@ final class NodeBackend implements Backend {
     NodeBackend(
             RequestDispatcher requests,
             OperatorTokenExchange operatorTokens,
+            Supplier<CompletableFuture<Boolean>> tokenRefresh,
+            DeferredAuditLog auditLog,
             ActiveFeatureLevel featureLevel,
             LogClock logClock,
             HealthMonitor health,
@@ -47,6 +53,8 @@ final class NodeBackend implements Backend {
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
         this.operatorTokens = operatorTokens;
+        this.tokenRefresh = tokenRefresh;
+        this.auditLog = auditLog;
         this.featureLevel = featureLevel;
 
         this.logClock = logClock;
@@ -74,7 +82,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public CompletableFuture<Boolean> refreshOperatorTokens() {
-        return operatorTokens.queryPeers();
+        return tokenRefresh.get();
     }
 
     @Override
@@ -115,5 +123,10 @@ final class NodeBackend implements Backend {
     @Override
     public List<ExtraRoute> getExtraRoutes() {
         return extraRoutes;
+    }
+
+    @Override
+    public void recordActionLater(RecordAction action) {
+        auditLog.addAction(action);
     }
 }

@@ -3,7 +3,10 @@ package io.sagaledger.server;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.gateway.Release;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.recovery.RecoveryFile;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
+import io.sagaledger.placement.recovery.RecoveryState;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
@@ -24,6 +27,7 @@ import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.upgrade.NodeDescriptions;
 import io.sagaledger.server.wire.ControlMessage;
+import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.transport.BackgroundResolver;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
@@ -31,6 +35,7 @@ import io.sagaledger.transport.TransportConfig;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The components that {@link NodeReplicas}, {@link NodeMonitoring} and {@link NodeApi} share. */
@@ -59,16 +64,29 @@ final class NodeContext {
     final PeerMetrics peerMetrics = new PeerMetrics();
     final LogClock logClock = new LogClock();
 
-    NodeContext(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> fatalErrorHandler)
-            throws IOException {
+    /** What the data directory held at the start. */
+    final RecoveryState recovery;
+
+    final Runnable restart;
+    final DeferredAuditLog auditLog;
+
+    /** The id is that of {@link #recovery}, which can become established while the node runs. */
+    volatile Supplier<RecoveryIdentity> recoveryIdentity;
+
+    NodeContext(NodeSupervisor supervisor, Watchdog watchdog) throws IOException {
         this.watchdog = watchdog;
-        this.config = config;
+        config = supervisor.config;
+        restart = supervisor::requestRestart;
         node = config.self().node();
         divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
-        featureLevel = new ActiveFeatureLevel(release, config.cluster().initialFeatureLevel());
+        featureLevel =
+                new ActiveFeatureLevel(supervisor.release, config.cluster().initialFeatureLevel());
         Consumer<Throwable> recordError = divergenceMarkers::recordError;
-        onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
+        onFatalError = recordError.andThen(featureLevel::recordError).andThen(supervisor.onFatalError);
         topology = config.cluster().createInitialTopology();
+        recovery = new RecoveryFile(new LocalFileSystem(config.dataDirectory()))
+                .loadState(ClusterMap.createInitial(topology, topology.initialNodesPerSite()));
+        recoveryIdentity = recovery::identity;
         tls = config.tls() == null ? null : new TlsReloader(config.tls(), NodeIds.format(node), InstantSource.system());
         resources = new NodeResources(config, topology);
         archivePorts = new NodeArchivePorts(config, resources.memory);
@@ -83,7 +101,7 @@ final class NodeContext {
         hops = new HopTimer(threads.phases, NodeIds.getSite(node), System::nanoTime);
         transport = new PeerTransport(createTransportConfig(), threads.getPeerEventLoop());
         membership = new Membership(config, transport);
-        descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
+        descriptions = new NodeDescriptions(node, recovery.identity().id(), featureLevel, membership, transport);
         approvals = new ApprovalPoster(
                 SslContextBuilder.forClient()
                         .endpointIdentificationAlgorithm("HTTPS")
@@ -96,6 +114,7 @@ final class NodeContext {
                 logClock::getWallTime);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
+        auditLog = new DeferredAuditLog(supervisor.unrecordedActions, requests::executeRequest);
         operatorTokens = new OperatorTokenExchange(
                 node, requests::getSettings, descriptions::listNodes, this::sendControlMessage);
     }
@@ -113,12 +132,13 @@ final class NodeContext {
                 config.cluster().id(),
                 config.cluster().computeFingerprint(),
                 config.self().node(),
-                featureLevel::encodeDescription,
+                () -> featureLevel.encodeDescription(recovery.identity().id()),
                 peer -> NodeIds.getSite(peer) != NodeIds.getSite(config.self().node()),
                 NodeIds::format,
                 config::findPeerProxy,
                 tls == null ? null : tls::getPeerTls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                config.tuning().getShardWriteIntervalNanos(config.nodes().size()));
+                config.tuning().getShardWriteIntervalNanos(config.nodes().size()),
+                recovery.identity().id());
     }
 }

@@ -37,8 +37,6 @@ public final class NodeProcess {
     /** Starts the node and blocks until the process ends. */
     public void runNode(NodeConfig config) throws IOException, InterruptedException {
         System.setErr(new PrintStream(logOutput, true, STANDARD_ERROR.charset()));
-        Watchdog watchdog = new Watchdog();
-        watchdog.addCounter("log", Health.LOG_STALLED, logOutput::getCycleCount);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
@@ -48,7 +46,8 @@ public final class NodeProcess {
                 TlsReloader.checkFiles(config.tls());
             }
             ClassPreloader.initializeClasses();
-            Node node = Node.start(config, Release.CURRENT, watchdog, this::haltProcess);
+            var node = new NodeSupervisor(config, Release.CURRENT, this::createWatchdog, this::haltProcess);
+            node.startNode();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
         } catch (UnsupportedFeatureLevelException exception) {
             haltProcess(exception);
@@ -61,7 +60,13 @@ public final class NodeProcess {
         Thread.currentThread().join();
     }
 
-    private void stopProcess(Node node) {
+    private Watchdog createWatchdog() {
+        Watchdog watchdog = new Watchdog();
+        watchdog.addCounter("log", Health.LOG_STALLED, logOutput::getCycleCount);
+        return watchdog;
+    }
+
+    private void stopProcess(NodeSupervisor node) {
         try {
             node.stopGracefully();
             // After a signal the JVM would exit with 128 plus its number, which supervisors report as a failure.

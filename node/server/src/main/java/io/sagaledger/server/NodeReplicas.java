@@ -129,15 +129,21 @@ final class NodeReplicas {
                 threads,
                 context.transport,
                 context.membership,
-                context.featureLevel::getLevel,
+                context.restart,
                 this::reportStorageError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(
-                        config.cluster().id(), node, context.membership.getMap(), config.rereplicationDelay()),
+                        config.cluster().id(),
+                        node,
+                        bootNonce,
+                        context.topology.workerCount(),
+                        context.recovery,
+                        config.rereplicationDelay()),
                 resources.diskSpace.openFileSystem(threads::isStopping),
                 storage,
                 placement);
         context.membership.applyMap(agent.getMap());
+        context.recoveryIdentity = agent.getRecovery()::getIdentity;
         startWorkers(frames);
         DiskState diskState = replayWalAndOpenReplicas(storage, consensus, agent);
         agent.startReplicas(consensus, diskState);

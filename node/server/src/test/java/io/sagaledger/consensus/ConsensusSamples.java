@@ -1,5 +1,7 @@
 package io.sagaledger.consensus;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.server.adapter.SystemClock;
 import io.sagaledger.server.format.GoldenFile;
 import io.sagaledger.server.format.SampleGenerator;
@@ -28,7 +30,6 @@ public final class ConsensusSamples {
         var levelFourAppender = new WalAppender(
                 new GoldenWalWriter(golden, "HARD_STATES/announced"),
                 new NodeTime(new SystemClock(OptionalLong.empty())));
-        levelFourAppender.enableAnnouncements();
         levelFourAppender.appendHardStates(List.of(new HardState(
                 7,
                 new int[] {0, 1, 2, 3, 4},
@@ -46,11 +47,27 @@ public final class ConsensusSamples {
             case ENTRY ->
                 wal -> wal.appendEntry(
                         7, new EntryId(2, 40), new LogEntry(3, 41, 1_700_000_000_000L, 4, new byte[] {5, 6}));
-            case HARD_STATES -> wal -> wal.appendHardStates(List.of(samples.createSample(HardState.class)));
+            case HARD_STATES ->
+                wal -> wal.appendHardStates(List.of(removeExtensions(samples.createSample(HardState.class))));
+            case RECOVERY_ID -> wal -> wal.appendRecoveryId(7);
             case LOG_RESET -> wal -> wal.appendLogReset(7, new EntryId(2, 40));
             case GROUP_REMOVAL -> wal -> wal.appendGroupRemoval(7);
             case COMMIT_RECORDS -> wal -> wal.appendCommitRecords(List.of(samples.createSample(CommitRecord.class)));
         };
+    }
+
+    private static HardState removeExtensions(HardState state) {
+        var writer = new ByteWriter();
+        state.incarnations().writeValues(writer);
+        return new HardState(
+                state.group(),
+                state.members(),
+                state.term(),
+                state.votedSite(),
+                Incarnations.readValues(new ByteReader(writer.toByteArray())),
+                state.diskState(),
+                state.checkpointIndex(),
+                null);
     }
 
     private record GoldenWalWriter(GoldenFile golden, String name) implements WalWriter {

@@ -47,7 +47,7 @@ final class InProcessCluster implements AutoCloseable {
 
     private final Path directory;
     private final int nodeCount;
-    private final Map<Integer, Node> nodes = new HashMap<>();
+    private final Map<Integer, NodeSupervisor> nodes = new HashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final JsonNode clusterFile;
     private final HttpClient client;
@@ -105,7 +105,9 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startNode(int node, Release release) throws IOException {
-        nodes.put(node, Node.start(getConfig(node), release, new Watchdog(), fatalErrors::add));
+        var supervisor = new NodeSupervisor(getConfig(node), release, Watchdog::new, fatalErrors::add);
+        supervisor.startNode();
+        nodes.put(node, supervisor);
     }
 
     void startAllNodes() throws Exception {
@@ -118,11 +120,11 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     Node getNode(int node) {
-        return nodes.get(node);
+        return nodes.get(node).getNode();
     }
 
     void closeAllNodes() {
-        nodes.values().forEach(Node::close);
+        nodes.values().forEach(NodeSupervisor::close);
         nodes.clear();
     }
 

@@ -180,8 +180,7 @@ class NodeTest {
 
     @Test
     void refusesSecondNodeOnOneDataDirectory() {
-        assertThatThrownBy(() -> Node.start(cluster.getConfig(0), _ -> {}))
-                .hasMessageContaining("is locked by a running node");
+        assertThatThrownBy(() -> cluster.startNode(0)).hasMessageContaining("is locked by a running node");
     }
 
     @ParameterizedTest

@@ -82,6 +82,7 @@ class OperatorRoutesTest {
         callRoute("GET", "/v1/cluster", "");
         callRoute("GET", "/v1/cluster/local", "");
         callRoute("POST", "/v1/cluster/finalize-upgrade", "");
+        callRoute("GET", "/v1/cluster/local/recovery-plan", "");
         callRoute("POST", "/v1/cluster/local/force-recovery", "{'accept_data_loss':true}");
     }
 

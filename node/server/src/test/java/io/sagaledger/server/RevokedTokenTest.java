@@ -9,6 +9,7 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -54,8 +55,7 @@ class RevokedTokenTest {
             assertThat(cluster.sendUntilDefinite(validToken, EMPTY_NODE, "POST", FORCE_PATH, FORCE_BODY)
                             .statusCode())
                     .isEqualTo(200);
-            assertThat(cluster.sendRequest(EMPTY_NODE, "GET", "/metrics", "").statusCode())
-                    .isIn(401, 503);
+            assertThat(readMetricsStatusAfterRestart(cluster)).isIn(401, 503);
         }
     }
 
@@ -77,6 +77,17 @@ class RevokedTokenTest {
             assertThat(cluster.sendRequest(EMPTY_NODE, "POST", FORCE_PATH, FORCE_BODY)
                             .statusCode())
                     .isIn(401, 503);
+        }
+    }
+
+    /** The forced recovery restarts the node, which closes its connections. */
+    private static int readMetricsStatusAfterRestart(InProcessCluster cluster) throws Exception {
+        while (true) {
+            try {
+                return cluster.sendRequest(EMPTY_NODE, "GET", "/metrics", "").statusCode();
+            } catch (IOException _) {
+                Thread.sleep(50);
+            }
         }
     }
 

@@ -53,9 +53,9 @@ public final class NodeStorage implements Closeable {
     public record RemovedShard(String directory, int shard, long knownTerm) {}
 
     private static final String SHARD_PREFIX = "shard-";
-    private static final String SET_ASIDE_PREFIX = "set-aside-";
+    static final String SET_ASIDE_PREFIX = "set-aside-";
     private static final String SET_ASIDE_LOG_FILE = "log";
-    private static final Pattern SHARD_DIRECTORY = Pattern.compile(SHARD_PREFIX + "[0-9]{1,9}");
+    static final Pattern SHARD_DIRECTORY = Pattern.compile(SHARD_PREFIX + "[0-9]{1,9}");
     private static final String REMOVED_PREFIX = "removed-";
     private static final Pattern REMOVED_DIRECTORY =
             Pattern.compile(REMOVED_PREFIX + SHARD_PREFIX + "([0-9]{1,9})-([0-9]{1,18})-[0-9]+");
@@ -207,12 +207,11 @@ public final class NodeStorage implements Closeable {
     public void deleteShard(int shard) throws IOException {
         closeShard(shard);
         if (listShards().contains(shard)) {
-            deleteDirectory(getShardPath(shard));
+            deleteDirectory(ports.fileSystem(), getShardPath(shard));
         }
     }
 
-    private void deleteDirectory(String path) throws IOException {
-        StorageFileSystem fileSystem = ports.fileSystem();
+    static void deleteDirectory(StorageFileSystem fileSystem, String path) throws IOException {
         // Without the checkpoint, the next start discards whatever files a crash leaves behind.
         fileSystem.deleteIfExists(path + "/" + CheckpointFiles.FILE_NAME);
         fileSystem.syncDirectory(path);
@@ -246,7 +245,7 @@ public final class NodeStorage implements Closeable {
     }
 
     public void deleteRemovedShard(RemovedShard removed) throws IOException {
-        deleteDirectory(removed.directory());
+        deleteDirectory(ports.fileSystem(), removed.directory());
     }
 
     /** Returns the new name of the directory. */
@@ -263,8 +262,11 @@ public final class NodeStorage implements Closeable {
     }
 
     private String renameDirectory(String path, String prefix, int shard, long term) throws IOException {
-        StorageFileSystem fileSystem = ports.fileSystem();
-        String namePrefix = prefix + getShardPath(shard) + "-" + term + "-";
+        return renameDirectory(ports.fileSystem(), path, prefix + getShardPath(shard) + "-" + term + "-");
+    }
+
+    /** Returns the new name, which is {@code namePrefix} and the first unused number. */
+    static String renameDirectory(StorageFileSystem fileSystem, String path, String namePrefix) throws IOException {
         List<String> usedNames = fileSystem.listDirectory("");
         int copyNumber = 1;
         while (usedNames.contains(namePrefix + copyNumber)) {

@@ -28,7 +28,8 @@ record Handshake(
         int destinationNode,
         int sessionId,
         byte[] datagramKey,
-        boolean resumesSession) {
+        boolean resumesSession,
+        long recoveryId) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static Handshake createRandom(TransportConfig config, int destinationNode) {
@@ -42,12 +43,21 @@ record Handshake(
                 destinationNode,
                 RANDOM.nextInt(),
                 key,
-                false);
+                false,
+                config.recoveryId());
     }
 
     Handshake toResumption() {
         return new Handshake(
-                versions, clusterId, sharedSettings, sourceNode, destinationNode, sessionId, datagramKey, true);
+                versions,
+                clusterId,
+                sharedSettings,
+                sourceNode,
+                destinationNode,
+                sessionId,
+                datagramKey,
+                true,
+                recoveryId);
     }
 
     /** Returns the header of the datagrams that the dialer sends. */
@@ -76,7 +86,8 @@ record Handshake(
                 message.getDestinationNode(),
                 message.getSessionId(),
                 message.getDatagramKey().toByteArray(),
-                message.getResumesSession());
+                message.getResumesSession(),
+                message.getRecoveryId());
         if (handshake.sourceNode < 0 || handshake.destinationNode < 0) {
             throw new MalformedDataException("sourceNode=%d or destinationNode=%d is negative"
                     .formatted(handshake.sourceNode, handshake.destinationNode));
@@ -102,6 +113,7 @@ record Handshake(
                 .setSessionId(sessionId)
                 .setDatagramKey(ByteString.copyFrom(datagramKey))
                 .setResumesSession(resumesSession)
+                .setRecoveryId(recoveryId)
                 .build()
                 .toByteArray());
         return Arrays.copyOf(writer.toByteArray(), Math.max(writer.size(), StreamRecord.MAX_HANDSHAKE_BYTES));

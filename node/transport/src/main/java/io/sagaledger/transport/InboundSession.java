@@ -39,7 +39,11 @@ final class InboundSession implements SessionSockets.PacketHandler {
         sockets = new SessionSockets(connection, endpoint, handshake, false, this);
         receiver = new SessionReceiver(
                 sockets,
-                (laneCode, worker, payload) -> frames.onFrame(sourceNode, Lane.fromCode(laneCode), worker, payload),
+                handshake.recoveryId() == config.recoveryId()
+                        ? (laneCode, worker, payload) ->
+                                frames.onFrame(sourceNode, Lane.fromCode(laneCode), worker, payload)
+                        : (laneCode, _, payload) ->
+                                frames.onFrameOfOtherRecovery(sourceNode, Lane.fromCode(laneCode), payload),
                 System.nanoTime());
         idleTimeout = new IdleTimeout(connection.eventLoop(), config.silenceTimeoutMillis(), this::close);
     }

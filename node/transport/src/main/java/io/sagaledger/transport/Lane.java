@@ -18,7 +18,9 @@ public enum Lane {
     /** Travels like heartbeats, because admission needs it most when a link is full. */
     LOAD_REPORT(5, ConnectionType.HEARTBEAT),
     /** The cluster map and the moves of replicas. */
-    PLACEMENT(6, ConnectionType.INTERACTIVE);
+    PLACEMENT(6, ConnectionType.INTERACTIVE),
+    /** The plan and the identity of a forced recovery. */
+    RECOVERY(7, ConnectionType.INTERACTIVE);
 
     private static final List<Lane> LANES_BY_CODE =
             Stream.of(values()).sorted(Comparator.comparingInt(Lane::getCode)).toList();

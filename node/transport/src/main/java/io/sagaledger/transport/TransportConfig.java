@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls supplies the certificates of each new connection; null for cleartext
  * @param silenceTimeoutMillis how long a connection may deliver nothing before it is replaced
  * @param shardWriteIntervalNanos the least average time between two socket writes on the shard lane, over all peers
+ * @param recoveryId the forced recovery to which the node belongs; see {@link FrameReceiver#onFrameOfOtherRecovery}
  */
 public record TransportConfig(
         String clusterId,
@@ -30,7 +31,8 @@ public record TransportConfig(
         IntFunction<Optional<InetSocketAddress>> proxyAddresses,
         @Nullable Supplier<PeerTls> tls,
         long silenceTimeoutMillis,
-        long shardWriteIntervalNanos) {
+        long shardWriteIntervalNanos,
+        long recoveryId) {
     public static final long DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;
     private static final int KEEPALIVES_PER_TIMEOUT = 8;
 

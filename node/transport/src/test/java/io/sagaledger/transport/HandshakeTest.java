@@ -20,7 +20,8 @@ class HandshakeTest {
                         2,
                         3,
                         new byte[DatagramCipher.KEY_BYTES],
-                        false)
+                        false,
+                        0)
                 .encode();
         encoded[random.nextInt(100)] = (byte) random.nextInt();
 
@@ -33,7 +34,7 @@ class HandshakeTest {
 
     @Test
     void hasPinnedEncoding() {
-        assertThat(new Handshake(ProtocolVersions.SUPPORTED, "c", "s", 1, 2, 3, new byte[] {4}, false).encode())
+        assertThat(new Handshake(ProtocolVersions.SUPPORTED, "c", "s", 1, 2, 3, new byte[] {4}, false, 0).encode())
                 .asHexString()
                 .isEqualTo("0400000016080410041A0163220173280130023D03000000420104" + "00".repeat(4_069));
         assertThat(Lane.values())
@@ -45,6 +46,7 @@ class HandshakeTest {
                         "STORAGE=3",
                         "HEARTBEAT=4",
                         "LOAD_REPORT=5",
-                        "PLACEMENT=6");
+                        "PLACEMENT=6",
+                        "RECOVERY=7");
     }
 }

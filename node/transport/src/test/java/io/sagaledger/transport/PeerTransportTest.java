@@ -126,7 +126,8 @@ class PeerTransportTest {
                                     destination,
                                     0,
                                     KEY,
-                                    false)))
+                                    false,
+                                    0)))
                     .contains(reason);
         }
         assertThat(deliveries).isEmpty();
@@ -138,7 +139,15 @@ class PeerTransportTest {
             assertThat(exchangeHandshake(
                             socket,
                             new Handshake(
-                                    ProtocolVersions.SUPPORTED, "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, true)))
+                                    ProtocolVersions.SUPPORTED,
+                                    "cluster",
+                                    "settings",
+                                    DIALER,
+                                    ACCEPTOR,
+                                    0,
+                                    KEY,
+                                    true,
+                                    0)))
                     .contains("the session has ended");
         }
         assertThat(deliveries).isEmpty();
@@ -192,7 +201,7 @@ class PeerTransportTest {
     void refusesDialerWithoutACommonVersion() throws Exception {
         int version = ProtocolVersions.SUPPORTED.max() + 1;
         var handshake = new Handshake(
-                new ProtocolVersions(version, version + 1), "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false);
+                new ProtocolVersions(version, version + 1), "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false, 0);
 
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
             assertThat(exchangeHandshake(socket, handshake))
@@ -413,6 +422,7 @@ class PeerTransportTest {
                             _ -> Optional.of(getAddress(proxy)),
                             null,
                             3_000,
+                            0,
                             0))
                     .setPeerAddress(ACCEPTOR, peer);
 
@@ -434,7 +444,8 @@ class PeerTransportTest {
                 createJdkContext(authority, credentials).getSocketFactory().createSocket(LOOPBACK, port)) {
             return exchangeHandshake(
                     socket,
-                    new Handshake(ProtocolVersions.SUPPORTED, "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false));
+                    new Handshake(
+                            ProtocolVersions.SUPPORTED, "cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false, 0));
         }
     }
 
@@ -483,7 +494,8 @@ class PeerTransportTest {
                 _ -> Optional.empty(),
                 tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                WRITE_INTERVAL_NANOS);
+                WRITE_INTERVAL_NANOS,
+                0);
     }
 
     private PeerTransport createTransport(TransportConfig config) {

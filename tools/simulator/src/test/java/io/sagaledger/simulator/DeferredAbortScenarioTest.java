@@ -265,12 +265,8 @@ class DeferredAbortScenarioTest {
 
     /** Returns once shard 0 has an owner again, with the action that makes shards 5 to 9 reachable. */
     private Runnable forceRecovery(Runnable reconnectSurvivors) {
-        Runnable reconnect = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
         scenario.forceRecoveryWithout(reconnectSurvivors, "s1n1", "s2n1");
-        scenario.runUntil(
-                () -> Generations.startsGeneration(
-                        0, scenario.getStatus("s3n1", 0).epoch()),
-                Scenario.TIMEOUT_NANOS);
+        Runnable reconnect = scenario.isolateSecondNodesBeforeReconciliation();
         // An update without a key is not repeated if its shard is still electing an owner.
         scenario.runFor(3 * SECOND);
         return reconnect;

@@ -79,7 +79,7 @@ class ForcedRecoveryScenarioTest {
                 .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing)
                 .containsExactly(tuple(lost.id(), true));
         assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", -30L));
-        assertThat(losses.gaps()).extracting(Losses.Gap::shard).containsExactly(0, 1, 2, 3, 4);
+        assertThat(losses.gaps()).extracting(Losses.Gap::shard).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
 
         assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
         assertBalanceChanges(-30, 30);
@@ -273,8 +273,7 @@ class ForcedRecoveryScenarioTest {
     void keepsALostParticipantWhileTheShardsThatKnowItAreUnreachable() {
         Runnable reconnect = isolateSurvivors();
         scenario.executeRequest("s1n2", new PutParticipant("lost", Patch.ofAbsent(), "secret"));
-        Runnable reconnectIntactShards = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
-        forceRecovery(reconnect);
+        Runnable reconnectIntactShards = recoverWithoutIntactShards(reconnect);
         scenario.runFor(10 * SECOND);
 
         var next = new PutParticipant("next", Patch.ofAbsent(), "secret");
@@ -618,12 +617,7 @@ class ForcedRecoveryScenarioTest {
 
     /** Returns once shard 0 has an owner again, with the action that lets it reach the shards of the second nodes. */
     private Runnable recoverWithoutIntactShards(Runnable reconnectSurvivors) {
-        Runnable reconnect = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
         forceRecovery(reconnectSurvivors);
-        scenario.runUntil(
-                () -> Generations.startsGeneration(
-                        0, scenario.getStatus("s3n1", 0).epoch()),
-                Scenario.TIMEOUT_NANOS);
-        return reconnect;
+        return scenario.isolateSecondNodesBeforeReconciliation();
     }
 }

@@ -11,7 +11,6 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ClusterConfig;
-import io.sagaledger.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 /** Every shard loses entries, so none of them remembers what those entries issued. */
@@ -46,15 +45,7 @@ class LostIdentifierScenarioTest {
     }
 
     private void forceRecovery(Runnable reconnect) {
-        scenario.getNodes("s1n1", "s2n1").forEach(SimulatedNode::crashProcess);
-        SimulatedNode wiped = scenario.getNode("s5n1");
-        wiped.wipeDisk();
-        scenario.cluster.allowLostEntries();
-        scenario.runFor(SECOND);
-        reconnect.run();
-        wiped.startProcess();
-        scenario.runFor(6 * SECOND);
-        wiped.findProcess().forceRecovery();
+        scenario.forceRecoveryWithout(reconnect, "s1n1", "s2n1");
         scenario.runFor(10 * SECOND);
     }
 

@@ -330,7 +330,14 @@ class RereplicationScenarioTest {
         SimulatedNode returning = scenario.getNode("s1n1");
         returning.startProcess();
         scenario.runUntil(() -> returning.findProcess() != null, Scenario.TIMEOUT_NANOS);
-        runUntilMap(scenario, "s1n1", map -> map.listShards(returning.getId()).isEmpty());
+        scenario.runUntil(
+                () -> returning.findProcess() != null
+                        && returning
+                                .findProcess()
+                                .getClusterMap()
+                                .listShards(returning.getId())
+                                .isEmpty(),
+                Scenario.TIMEOUT_NANOS);
         if (crashesAfterStoringTheMap) {
             returning.crashProcess();
             returning.startProcess();

@@ -11,6 +11,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.placement.recovery.RecoveryPlan;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.cluster.ClusterConfig;
@@ -22,7 +23,9 @@ import io.sagaledger.simulator.history.RecordingClient;
 import io.sagaledger.simulator.network.Link;
 import io.sagaledger.simulator.workload.LivenessProbe;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -163,6 +166,44 @@ final class Scenario implements AutoCloseable {
         assertThat(wiped.findProcess().listBlockedRecoveries())
                 .isNotEmpty()
                 .isEqualTo(wiped.findProcess().getClusterMap().listShards(wiped.getId()));
-        wiped.findProcess().forceRecovery();
+        forceRecovery("s5n1");
+    }
+
+    /**
+     * Cuts the second node of each site off after its shards have started the generation of the recovery that {@link #forceRecoveryWithout} has just
+     * forced, and before the first nodes' shards have. Returns once shard 0 has an owner, with the action that reconnects them.
+     */
+    Runnable isolateSecondNodesBeforeReconciliation() {
+        Runnable resumeFirstNodes = cutOneWay("s5n1", "s3n1", "s4n1");
+        runFor(3 * SECOND);
+        Runnable reconnect = isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
+        resumeFirstNodes.run();
+        runUntil(
+                () -> getStatus("s3n1", 0).serving() && getStatus("s3n1", 0).ownerSite() != NodeIds.NONE,
+                TIMEOUT_NANOS);
+        return reconnect;
+    }
+
+    /** Returns once every participant has restarted with the plan. */
+    RecoveryPlan forceRecovery(String coordinator) {
+        RecoveryPlan plan = planRecovery(coordinator);
+        runUntil(
+                () -> plan.state().participants().stream()
+                        .allMatch(node -> runsRecovery(cluster.getNodes().get(node), plan)),
+                TIMEOUT_NANOS);
+        return plan;
+    }
+
+    /** Returns when {@code coordinator} has made the plan, which no node has stored yet. */
+    RecoveryPlan planRecovery(String coordinator) {
+        CompletableFuture<Optional<RecoveryPlan>> result =
+                getNode(coordinator).findProcess().forceRecovery();
+        runUntil(result::isDone, TIMEOUT_NANOS);
+        return result.join().orElseThrow();
+    }
+
+    static boolean runsRecovery(SimulatedNode node, RecoveryPlan plan) {
+        return node.findProcess() != null
+                && node.getStartupRecovery().id() == plan.state().identity().id();
     }
 }

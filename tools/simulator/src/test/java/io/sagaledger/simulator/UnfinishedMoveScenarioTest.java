@@ -47,6 +47,16 @@ class UnfinishedMoveScenarioTest {
         assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
     }
 
+    @Test
+    void forcedRecoveryUsesTheSourceOfAMoveWhoseDestinationIsDown() {
+        switchVoter();
+        scenario.getNode("s1n2").crashProcess();
+
+        loseOtherSitesAndForceRecovery();
+
+        assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
     private void installOutdatedCheckpoint() {
         IntStream.range(0, 100).forEach(_ -> account = scenario.createAccount(SHARD));
         switchVoter();
@@ -62,7 +72,7 @@ class UnfinishedMoveScenarioTest {
         wiped.forEach(SimulatedNode::startProcess);
         scenario.runFor(10 * SECOND);
 
-        scenario.cluster.getNodes().forEach(node -> node.findProcess().forceRecovery());
+        scenario.forceRecovery("s3n1");
         scenario.runFor(5 * SECOND);
     }
 

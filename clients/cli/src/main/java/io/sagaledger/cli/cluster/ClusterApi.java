@@ -12,7 +12,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ClusterApi implements AutoCloseable {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
+    /** Exceeds the 15 s for which a coordinator waits for its peers. */
+    private static final Duration RECOVERY_PLAN_TIMEOUT = Duration.ofSeconds(20);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     record Node(String id, String host, int apiPort, int peerPort, boolean drained, List<Integer> shards) {}
@@ -38,17 +40,21 @@ final class ClusterApi implements AutoCloseable {
             String buildVersion,
             String health,
             List<String> unreachablePeers,
-            @Nullable List<Integer> unhealthyShards,
+            List<Integer> unhealthyShards,
             List<Integer> ownedShards,
             List<Integer> recoveringShards,
             List<Integer> blockedShards,
-            @Nullable TlsState tls) {
-        /** A node that is not upgraded yet omits {@code health}, {@code unreachablePeers} and {@code unhealthyShards}. */
-        LocalState {
-            health = Objects.requireNonNullElse(health, "unknown");
-            unreachablePeers = Objects.requireNonNullElse(unreachablePeers, List.of());
-        }
-    }
+            @Nullable TlsState tls,
+            @Nullable Recovery recovery,
+            @Nullable RecoveryPlan recoveryPlan) {}
+
+    record Recovery(String id, boolean established) {}
+
+    record RecoveryPlan(String id, List<String> participants, List<String> omittedNodes, List<LogSource> shards) {}
+
+    /** {@code source} and {@code lastEntryTime} are null if no participant has an entry of {@code shard}. */
+    record LogSource(
+            int shard, @Nullable String source, @Nullable String lastEntryTime, boolean blocked) {}
 
     record TlsState(
             String certificate,
@@ -148,8 +154,17 @@ final class ClusterApi implements AutoCloseable {
         }
     }
 
-    void forceRecovery(Node node) throws IOException, InterruptedException {
-        callNode(getUrl(node), "POST", "/local/force-recovery", Map.of("accept_data_loss", true), LocalState.class);
+    /** Lets {@code coordinator} plan a recovery, and start it unless {@code dryRun}. The result is empty if no shard is blocked. */
+    Optional<RecoveryPlan> forceRecovery(Node coordinator, boolean dryRun) throws IOException, InterruptedException {
+        AdminRequest request = dryRun
+                ? new AdminRequest("GET", "/v1/cluster/local/recovery-plan", null, RECOVERY_PLAN_TIMEOUT)
+                : new AdminRequest(
+                        "POST",
+                        "/v1/cluster/local/force-recovery",
+                        Map.of("accept_data_loss", true),
+                        RECOVERY_PLAN_TIMEOUT);
+        return Optional.ofNullable(
+                admin.callNode(getUrl(coordinator), request, LocalState.class).recoveryPlan());
     }
 
     /** Returns an {@link UnfinishedChangeException} if a request of this client has or may have changed the cluster, otherwise {@code failure}. */

@@ -4,9 +4,7 @@ import io.sagaledger.cli.api.ApiInvocation;
 import io.sagaledger.cli.api.ConnectionOptions;
 import io.sagaledger.cli.api.Table;
 import io.sagaledger.client.ApiJson;
-import io.sagaledger.client.admin.RefusedException;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.server.command.RootCommand;
 import io.sagaledger.server.config.ClusterDirectory;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
@@ -18,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,7 @@ import picocli.CommandLine.Parameters;
         name = "cluster",
         description =
                 "Add, replace, drain and remove nodes, move shards between them, renew certificates and finalize upgrades.",
-        subcommands = RenewCertificatesCommand.class)
+        subcommands = {RenewCertificatesCommand.class, ForceRecoveryCommand.class})
 public final class ClusterCommand {
     private static final int DEFAULT_API_PORT = 7100;
     private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -269,98 +265,6 @@ public final class ClusterCommand {
                 result = client.finalizeUpgrade();
             }
             System.out.printf("Every shard has feature level %d.%n", result.featureLevel());
-        }
-    }
-
-    @Command(
-            name = "force-recovery",
-            description = "Finish the blocked recoveries with only the connected sites. Read the runbook first.")
-    int forceRecovery(
-            @Mixin ConnectionOptions connection,
-            @Parameters(paramLabel = "NODE", arity = "0..1", description = "Default: every node that answers.")
-                    @Nullable
-                    String nodeId,
-            @Option(names = "--accept-data-loss", description = "Accept the loss of what only the absent sites hold.")
-                    boolean acceptDataLoss,
-            @Option(
-                            names = "--omit-move-sources",
-                            description =
-                                    "Also accept the loss of what only the running source of an unfinished move holds.")
-                    boolean omitMoveSources)
-            throws IOException, InterruptedException {
-        if (!acceptDataLoss) {
-            throw new IllegalArgumentException(
-                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss. "
-                            + "If the absent machines are gone, first start empty nodes for them: "
-                            + "that recovers without loss unless three disks were lost");
-        }
-        // Below level 4, a node with an empty disk knows only the token of init, which the other nodes may know as
-        // revoked.
-        try (ClusterApi client = new ClusterApi(connection.createConfig());
-                ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
-            // A recovery counts as blocked after 5 s, and each revert takes up to 3 s more.
-            Duration timeout = connection.createConfig().retryTimeout().multipliedBy(2);
-            List<ClusterApi.Move> blockedMoves = BlockedMoves.awaitReverts(List.of(client, initialClient), timeout);
-            ClusterApi.Placement placement = client.getPlacement();
-            List<ClusterApi.Node> nodes = nodeId == null ? placement.nodes() : List.of(getNode(client, nodeId));
-            Set<Integer> forcedShards = new TreeSet<>();
-            var progress = new ForcedRecoveryProgress(List.of(client, initialClient));
-            List<String> refusals = new ArrayList<>();
-            boolean outcomeUnknown = false;
-            for (ClusterApi.Node node : nodes) {
-                Optional<ClusterApi.LocalState> state = client.findLocalState(node);
-                ClusterApi nodeClient = state.isPresent() ? client : initialClient;
-                state = state.or(() -> initialClient.findLocalState(node));
-                if (state.isEmpty() && nodeId != null) {
-                    throw new IOException("node=%s does not answer".formatted(nodeId));
-                }
-                if (state.isEmpty()) {
-                    System.out.printf(
-                            "%s does not answer. Unless its peers hear it, a recovery omits its replicas of shards %s.%n",
-                            node.id(), node.shards());
-                }
-                List<Integer> shards =
-                        state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
-                if (!shards.isEmpty()) {
-                    if (!omitMoveSources) {
-                        BlockedMoves.checkReverted(blockedMoves);
-                    }
-                    try {
-                        nodeClient.forceRecovery(node);
-                    } catch (RefusedException refusal) {
-                        // A node that is cut off must not prevent the recovery of the others.
-                        refusals.add("node=%s: %s".formatted(node.id(), refusal.getMessage()));
-                        continue;
-                    } catch (IOException exception) {
-                        System.err.printf("Possibly forced: node=%s: %s%n", node.id(), exception.getMessage());
-                        outcomeUnknown = true;
-                        continue;
-                    }
-                    forcedShards.addAll(shards);
-                    progress.addNode(node, shards);
-                }
-            }
-            refusals.forEach(refusal -> System.err.println("Not forced: " + refusal));
-            if (!forcedShards.isEmpty()) {
-                // By default, this exceeds the 10 s of silence after which the request lapses.
-                outcomeUnknown |= !progress.awaitRecoveries(timeout);
-                placement.moves().stream()
-                        .filter(move -> move.switched() && forcedShards.contains(move.shard()))
-                        .forEach(move -> System.out.printf(
-                                "The recovery omits the replica of shard %d on %s, which is the source of an unfinished move.%n",
-                                move.shard(), move.source()));
-                LostControlsReport.printReport(
-                        List.of(connection.createConfig(), connection.createInitialTokenConfig()), forcedShards);
-            } else if (refusals.isEmpty() && !outcomeUnknown) {
-                System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
-            }
-            if (outcomeUnknown) {
-                return RootCommand.EXIT_OUTCOME_UNKNOWN;
-            }
-            if (!refusals.isEmpty() && forcedShards.isEmpty()) {
-                throw new IOException("%d nodes with blocked shards refused the request".formatted(refusals.size()));
-            }
-            return refusals.isEmpty() ? 0 : ApiInvocation.EXIT_NEGATIVE_RESULT;
         }
     }
 

@@ -3,7 +3,6 @@ package io.sagaledger.cli.cluster;
 import io.sagaledger.cli.api.Table;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,7 +49,7 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
         return placement.moves().isEmpty()
                 && states.size() == placement.nodes().size()
                 && states.values().stream()
-                        .allMatch(state -> List.of().equals(state.unhealthyShards())
+                        .allMatch(state -> state.unhealthyShards().isEmpty()
                                 && state.unreachablePeers().isEmpty());
     }
 
@@ -73,10 +72,11 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                         text.append("\n%s: shards %s wait for absent sites; see 'A recovery is blocked' in the runbook"
                                 .formatted(state.id(), state.blockedShards())));
         for (ClusterApi.LocalState state : states.values()) {
-            if (state.unhealthyShards() == null) {
-                text.append("\n%s runs version %s, which does not report the health of its shards"
-                        .formatted(state.id(), state.buildVersion()));
-            } else if (!state.unhealthyShards().isEmpty()) {
+            if (state.recovery() != null && !state.recovery().established()) {
+                text.append("\n%s waits for the other participants of the forced recovery %s"
+                        .formatted(state.id(), state.recovery().id()));
+            }
+            if (!state.unhealthyShards().isEmpty()) {
                 text.append("\n%s does not serve shards %s".formatted(state.id(), state.unhealthyShards()));
             }
             if (!state.unreachablePeers().isEmpty()) {

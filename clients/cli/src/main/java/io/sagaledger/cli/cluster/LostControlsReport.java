@@ -11,11 +11,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Says which controls a forced recovery can have undone. The lost writes are unknown, so it names their time and what is in force. */
@@ -25,15 +25,15 @@ final class LostControlsReport {
     private LostControlsReport() {}
 
     /** Reads the details with the first of {@code configs} whose token is valid, because the recovery can have lost a rotation. */
-    static void printReport(List<ClientConfig> configs, Set<Integer> forcedShards) throws InterruptedException {
+    static void printReport(List<ClientConfig> configs, IntPredicate isForcedShard) throws InterruptedException {
         System.out.println(
                 "Recent token revocations, suspensions, freezes, closures, limits and quotas may be lost. Repeat them now.");
-        System.out.print(readDetails(configs, forcedShards));
+        System.out.print(readDetails(configs, isForcedShard));
         System.out.println("Run 'sagaledger operator list' to see which operators' tokens are valid.");
         System.out.println("Run 'sagaledger audit --deep' to see which transfers were lost.");
     }
 
-    private static String readDetails(List<ClientConfig> configs, Set<Integer> forcedShards)
+    private static String readDetails(List<ClientConfig> configs, IntPredicate isForcedShard)
             throws InterruptedException {
         String tokenWarning = "";
         for (ClientConfig config : configs) {
@@ -42,8 +42,8 @@ final class LostControlsReport {
                         + client.getAudit(false)
                                 .thenCombine(
                                         client.listParticipants(),
-                                        (audit, participants) ->
-                                                formatAccountControls(audit, forcedShards) + formatTokens(participants))
+                                        (audit, participants) -> formatAccountControls(audit, isForcedShard)
+                                                + formatTokens(participants))
                                 .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
             } catch (ExecutionException | TimeoutException exception) {
                 if (!(exception.getCause() instanceof SagaledgerException problem)
@@ -60,11 +60,11 @@ final class LostControlsReport {
                         .formatted();
     }
 
-    static String formatAccountControls(Audit audit, Set<Integer> forcedShards) {
+    static String formatAccountControls(Audit audit, IntPredicate isForcedShard) {
         List<Audit.Gap> gaps =
                 audit.losses() == null ? List.of() : audit.losses().gaps();
         Map<Integer, Instant> latestStartsByShard = gaps.stream()
-                .filter(gap -> forcedShards.contains(gap.shard()))
+                .filter(gap -> isForcedShard.test(gap.shard()))
                 .collect(Collectors.toMap(
                         Audit.Gap::shard,
                         gap -> Instant.parse(gap.start()),

@@ -8,11 +8,22 @@ import org.junit.jupiter.api.Test;
 
 class ClusterReportTest {
     @Test
-    void namesANodeThatDoesNotReportItsShards() {
-        var state =
-                new ClusterApi.LocalState("s1n1", 1, "0.2.0", null, null, null, List.of(), List.of(), List.of(), null);
+    void namesANodeInAPendingRecovery() {
+        var state = new ClusterApi.LocalState(
+                "s1n1",
+                1,
+                "0.5.0",
+                "recovering",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                new ClusterApi.Recovery("7f", false),
+                null);
         var report = new ClusterReport(new ClusterApi.Placement(1, 5, List.of(), List.of()), Map.of("s1n1", state));
 
-        assertThat(report.formatText()).contains("s1n1 runs version 0.2.0, which does not report");
+        assertThat(report.formatText()).contains("s1n1 waits for the other participants of the forced recovery 7f");
     }
 }

@@ -18,7 +18,7 @@ class LostControlsReportTest {
                 new Audit.Gap(2, "2027-01-01T00:00:00Z", "2027-01-01T01:00:00Z"));
         Audit audit = new Audit(Map.of(), 0, new Audit.Losses(0, Map.of(), List.of(), gaps));
 
-        assertThat(LostControlsReport.formatAccountControls(audit, Set.of(0, 1)))
+        assertThat(LostControlsReport.formatAccountControls(audit, Set.of(0, 1)::contains))
                 .contains("since 2027-02-01T00:00:05Z");
     }
 }

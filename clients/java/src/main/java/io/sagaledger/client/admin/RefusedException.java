@@ -20,6 +20,10 @@ public final class RefusedException extends IOException {
                 || problem.getStatus() == HttpURLConnection.HTTP_FORBIDDEN;
     }
 
+    public boolean isConflict() {
+        return problem.getStatus() == HttpURLConnection.HTTP_CONFLICT;
+    }
+
     boolean isOutcomeUnknown() {
         return problem.isOutcomeUnknown();
     }

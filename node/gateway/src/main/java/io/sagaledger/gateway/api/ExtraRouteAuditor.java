@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class ExtraRouteAuditor {
     private static final int MAX_DETAIL_LENGTH = 256;
     private static final int MAX_PARAMETER_COUNT = 4;
-    private static final long RETRY_INTERVAL_SECONDS = 1;
 
     private final LoopContext context;
 
@@ -59,7 +57,7 @@ final class ExtraRouteAuditor {
                     .thenApplyAsync(
                             reply -> {
                                 if (reply instanceof HttpReply.Content) {
-                                    submitUntilRecorded(request);
+                                    context.gateway().backend().recordActionLater(request);
                                 }
                                 return reply;
                             },
@@ -91,16 +89,6 @@ final class ExtraRouteAuditor {
                 : new Response.Problem(
                         ErrorCode.NO_QUORUM,
                         "This node reaches fewer than two other sites, so it cannot verify the token. The request had no effect.");
-    }
-
-    /** The cluster submits it, because the shards may know the caller's token as revoked. */
-    private void submitUntilRecorded(RecordAction request) {
-        context.backendClient().submitRequest(Principal.OPERATOR, request, response -> {
-            if (isRefusal(response) && !context.eventLoop().isShuttingDown()) {
-                var _ = context.eventLoop()
-                        .schedule(() -> submitUntilRecorded(request), RETRY_INTERVAL_SECONDS, TimeUnit.SECONDS);
-            }
-        });
     }
 
     /** A conflict means that the feature level of the audit log is not active yet. */

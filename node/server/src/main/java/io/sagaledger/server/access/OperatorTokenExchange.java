@@ -67,8 +67,13 @@ public final class OperatorTokenExchange {
      * Asks every connected node for newer tokens. The result tells whether the nodes that replied within {@code REPLY_TIMEOUT} span a majority of sites.
      */
     public CompletableFuture<Boolean> queryPeers() {
+        return queryNodes(nodes.get());
+    }
+
+    /** Like {@link #queryPeers}, for the reachable ones of {@code candidates}. */
+    public CompletableFuture<Boolean> queryNodes(List<ClusterView.Node> candidates) {
         List<ClusterView.Node> connected =
-                nodes.get().stream().filter(ClusterView.Node::reachable).toList();
+                candidates.stream().filter(ClusterView.Node::reachable).toList();
         var query = new Query(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
         connected.stream()
                 .map(ClusterView.Node::id)

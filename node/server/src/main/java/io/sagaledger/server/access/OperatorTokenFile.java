@@ -3,6 +3,7 @@ package io.sagaledger.server.access;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Settings;
+import io.sagaledger.placement.recovery.RecoveryFile;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class OperatorTokenFile {
     public static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
-    private static final String FILE_NAME = "operator-tokens";
+    private static final String FILE_NAME = RecoveryFile.OPERATOR_TOKEN_FILE_NAME;
     private static final Logger LOG = LoggerFactory.getLogger(OperatorTokenFile.class);
     private static final int MAX_FILE_BYTES = 64 << 20;
 

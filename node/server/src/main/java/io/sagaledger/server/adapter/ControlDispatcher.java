@@ -7,6 +7,7 @@ import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.server.wire.ControlMessage;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +24,20 @@ public record ControlDispatcher(
     private static final Logger LOG = LoggerFactory.getLogger(ControlDispatcher.class);
 
     void onFrame(int sourceNode, byte[] frame) {
+        dispatchFrame(sourceNode, frame, _ -> true);
+    }
+
+    /** The repetition of an interrupted forced recovery needs a majority to verify its token, although only some nodes have the new recovery id. */
+    void onFrameOfOtherRecovery(int sourceNode, byte[] frame) {
+        dispatchFrame(sourceNode, frame, message -> message.hasTokenQuery() || message.hasTokenReply());
+    }
+
+    private void dispatchFrame(int sourceNode, byte[] frame, Predicate<ControlMessage> filter) {
         try {
-            onMessage(sourceNode, ControlMessage.parseFrom(frame));
+            ControlMessage message = ControlMessage.parseFrom(frame);
+            if (filter.test(message)) {
+                onMessage(sourceNode, message);
+            }
         } catch (InvalidProtocolBufferException exception) {
             LOG.warn("Ignoring a control frame from node={}: {}", NodeIds.format(sourceNode), exception.toString());
         }

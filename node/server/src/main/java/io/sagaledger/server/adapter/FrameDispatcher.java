@@ -66,7 +66,19 @@ public final class FrameDispatcher implements FrameReceiver {
             case LOAD_REPORT -> admission.recordReport(sourceNode, payload, System.nanoTime());
             case CONTROL -> control.onFrame(sourceNode, payload);
             case PLACEMENT -> queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));
+            case RECOVERY ->
+                queueFrame(
+                        threads.placement, payload, agent -> agent.getRecovery().onFrame(sourceNode, payload));
             case STORAGE -> storage.onFrame(sourceNode, payload);
+        }
+    }
+
+    @Override
+    public void onFrameOfOtherRecovery(int sourceNode, Lane lane, byte[] payload) {
+        if (lane == Lane.RECOVERY) {
+            onFrame(sourceNode, lane, 0, payload);
+        } else if (lane == Lane.CONTROL) {
+            control.onFrameOfOtherRecovery(sourceNode, payload);
         }
     }
 

@@ -8,10 +8,13 @@ import io.sagaledger.consensus.GroupMetrics;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
+import io.sagaledger.placement.recovery.RecoveryPlan;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.tls.TlsStatus;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +63,8 @@ final class ClusterJson {
         return root;
     }
 
-    static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus, @Nullable TlsReloader tls) {
+    static ObjectNode formatLocalState(
+            int node, ClusterMap map, RecoveryIdentity recovery, ConsensusNode consensus, @Nullable TlsReloader tls) {
         ObjectNode root = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", NodeIds.format(node))
@@ -87,8 +91,30 @@ final class ClusterJson {
         root.put("health", consensus.getHealth().getLabel());
         unreachablePeers.stream().map(NodeIds::format).forEach(root.putArray("unreachable_peers")::add);
         consensus.listBlockedRecoveries().forEach(root.putArray("blocked_shards")::add);
+        if (recovery.id() != 0) {
+            root.putObject("recovery").put("id", recovery.formatId()).put("established", recovery.isEstablished());
+        }
         if (tls != null) {
             putTlsState(root.putObject("tls"), tls);
+        }
+        return root;
+    }
+
+    static ObjectNode formatRecoveryPlan(RecoveryPlan plan) {
+        ObjectNode root = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", plan.state().identity().formatId());
+        plan.state().participants().stream().map(NodeIds::format).sorted().forEach(root.putArray("participants")::add);
+        plan.listOmittedNodes().stream().map(NodeIds::format).sorted().forEach(root.putArray("omitted_nodes")::add);
+        ArrayNode shards = root.putArray("shards");
+        for (RecoveryPlan.Source source : plan.sources()) {
+            ObjectNode shard = shards.addObject().put("shard", source.shard()).put("blocked", source.blocked());
+            if (source.last().index() > 0) {
+                shard.put("source", NodeIds.format(source.node()))
+                        .put(
+                                "last_entry_time",
+                                Instant.ofEpochMilli(source.last().timeMillis()).toString());
+            }
         }
         return root;
     }

@@ -11,6 +11,7 @@ import io.sagaledger.placement.ClusterMapBuilder;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementException;
 import io.sagaledger.placement.RebalancePlanner;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.Mailbox;
@@ -24,16 +25,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The operator's routes under {@code /v1/cluster}. Every change is idempotent, so a client may repeat it. */
 public final class ClusterRoutes {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterRoutes.class);
 
     private final NodeConfig config;
     private final Membership membership;
+    private final Supplier<RecoveryIdentity> recovery;
     private final Mailbox<PlacementAgent> placement;
     private final Mailbox<ConsensusNode> consensus;
     private final UpgradeFinalizer finalizer;
@@ -42,12 +42,14 @@ public final class ClusterRoutes {
     public ClusterRoutes(
             NodeConfig config,
             Membership membership,
+            Supplier<RecoveryIdentity> recovery,
             Mailbox<PlacementAgent> placement,
             Mailbox<ConsensusNode> consensus,
             UpgradeFinalizer finalizer,
             @Nullable TlsReloader tls) {
         this.config = config;
         this.membership = membership;
+        this.recovery = recovery;
         this.placement = placement;
         this.consensus = consensus;
         this.finalizer = finalizer;
@@ -98,6 +100,7 @@ public final class ClusterRoutes {
                         .withAuditing("finalize_upgrade")
                         .withFencing(),
                 createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
+                createRoute("GET", "/local/recovery-plan", Set.of(), _ -> planRecovery(true)),
                 createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery)
                         .withDeferredAuditing("force_recovery")
                         .withFencing());
@@ -130,17 +133,23 @@ public final class ClusterRoutes {
 
     private CompletableFuture<ObjectNode> forceRecovery(ClusterRequest request) {
         request.checkTrue("accept_data_loss");
-        consensus.postTask(node -> {
-            LOG.warn("The operator forces recovery; blocked shards={}", node.listBlockedRecoveries());
-            node.forceRecovery();
-        });
-        placement.postTask(PlacementAgent::onRecoveryForced);
-        return queryLocalState();
+        return planRecovery(false);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
+    private CompletableFuture<ObjectNode> planRecovery(boolean dryRun) {
+        return placement
+                .postQuery(agent -> agent.getRecovery().forceRecovery(dryRun))
+                .thenCompose(result -> result)
+                .thenCompose(plan -> queryLocalState().thenApply(state -> {
+                    plan.ifPresent(present -> state.set("recovery_plan", ClusterJson.formatRecoveryPlan(present)));
+                    return state;
+                }));
     }
 
     private CompletableFuture<ObjectNode> queryLocalState() {
-        return consensus.postQuery(
-                node -> ClusterJson.formatLocalState(config.self().node(), membership.getMap(), node, tls));
+        return consensus.postQuery(node ->
+                ClusterJson.formatLocalState(config.self().node(), membership.getMap(), recovery.get(), node, tls));
     }
 
     /** The deadline is checked after the map is read. From then on, any other change makes the compare-and-set fail. */

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /** Connects the placement agent to the node's threads and sockets. */
 public final class NodePlacement implements PlacementEnvironment {
@@ -24,7 +23,7 @@ public final class NodePlacement implements PlacementEnvironment {
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
-    private final IntSupplier featureLevel;
+    private final Runnable restart;
     private final Consumer<Throwable> onFatalError;
     private long nextTickNanos = System.nanoTime();
 
@@ -34,14 +33,14 @@ public final class NodePlacement implements PlacementEnvironment {
             NodeThreads threads,
             PeerTransport transport,
             Membership membership,
-            IntSupplier featureLevel,
+            Runnable restart,
             Consumer<Throwable> onFatalError) {
         this.dataDirectory = dataDirectory;
         this.replicaHeapBytes = replicaHeapBytes;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
-        this.featureLevel = featureLevel;
+        this.restart = restart;
         this.onFatalError = onFatalError;
     }
 
@@ -76,8 +75,18 @@ public final class NodePlacement implements PlacementEnvironment {
     }
 
     @Override
-    public int getFeatureLevel() {
-        return featureLevel.getAsInt();
+    public void sendRecoveryFrame(int node, byte[] frame) {
+        transport.sendFrame(node, Lane.RECOVERY, 0, frame);
+    }
+
+    @Override
+    public void restartNode() {
+        restart.run();
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
     }
 
     @Override

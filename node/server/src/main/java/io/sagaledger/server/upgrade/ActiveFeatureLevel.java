@@ -59,12 +59,12 @@ public final class ActiveFeatureLevel {
         return new FeatureLevelConfig(release.minFeatureLevel(), release.maxFeatureLevel(), initialLevel);
     }
 
-    public byte[] encodeDescription() {
-        return getDescription().encode();
+    public byte[] encodeDescription(long recoveryId) {
+        return getDescription(recoveryId).encode();
     }
 
-    NodeDescription getDescription() {
-        return new NodeDescription(release, level);
+    NodeDescription getDescription(long recoveryId) {
+        return new NodeDescription(release, level, recoveryId);
     }
 
     /** Stores {@code reportedLevel} if it is higher, and then throws {@link UnsupportedFeatureLevelException} if the release lacks it. */

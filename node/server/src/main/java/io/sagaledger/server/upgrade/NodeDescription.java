@@ -10,13 +10,14 @@ import java.io.UncheckedIOException;
  *
  * @param activeLevel the highest feature level that the node knows its cluster to use
  */
-record NodeDescription(Release release, int activeLevel) {
+record NodeDescription(Release release, int activeLevel, long recoveryId) {
     static NodeDescription decode(byte[] bytes) {
         try {
             var message = NodeDescriptionMessage.parseFrom(bytes);
             return new NodeDescription(
                     new Release(message.getVersion(), message.getMinFeatureLevel(), message.getMaxFeatureLevel()),
-                    message.getActiveFeatureLevel());
+                    message.getActiveFeatureLevel(),
+                    message.getRecoveryId());
         } catch (InvalidProtocolBufferException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -28,6 +29,7 @@ record NodeDescription(Release release, int activeLevel) {
                 .setMinFeatureLevel(release.minFeatureLevel())
                 .setMaxFeatureLevel(release.maxFeatureLevel())
                 .setActiveFeatureLevel(activeLevel)
+                .setRecoveryId(recoveryId)
                 .build()
                 .toByteArray();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The releases and feature levels that this node and the connected nodes of the cluster map advertise. Thread-safe. */
@@ -18,25 +19,39 @@ public final class NodeDescriptions {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final int localNode;
+    private final long recoveryId;
     private final ActiveFeatureLevel activeLevel;
     private final Membership membership;
     private final PeerTransport transport;
     private final AtomicInteger finalizedLevel = new AtomicInteger();
 
     public NodeDescriptions(
-            int localNode, ActiveFeatureLevel activeLevel, Membership membership, PeerTransport transport) {
+            int localNode,
+            long recoveryId,
+            ActiveFeatureLevel activeLevel,
+            Membership membership,
+            PeerTransport transport) {
         this.localNode = localNode;
+        this.recoveryId = recoveryId;
         this.activeLevel = activeLevel;
         this.membership = membership;
         this.transport = transport;
     }
 
-    /** Returns every node of the cluster map. */
+    /** Returns every node of the cluster map. One with another recovery id counts as unreachable. */
     public List<ClusterView.Node> listNodes() {
+        return listNodes(this::findDescription);
+    }
+
+    public List<ClusterView.Node> listNodesOfAnyRecovery() {
+        return listNodes(this::findDescriptionOfAnyRecovery);
+    }
+
+    private List<ClusterView.Node> listNodes(IntFunction<Optional<NodeDescription>> descriptions) {
         return membership.getMap().nodes().stream()
                 .map(node -> new ClusterView.Node(
                         node,
-                        findDescription(node).map(NodeDescription::release).orElse(null)))
+                        descriptions.apply(node).map(NodeDescription::release).orElse(null)))
                 .toList();
     }
 
@@ -67,8 +82,12 @@ public final class NodeDescriptions {
     }
 
     private Optional<NodeDescription> findDescription(int node) {
+        return findDescriptionOfAnyRecovery(node).filter(description -> description.recoveryId() == recoveryId);
+    }
+
+    private Optional<NodeDescription> findDescriptionOfAnyRecovery(int node) {
         return node == localNode
-                ? Optional.of(activeLevel.getDescription())
+                ? Optional.of(activeLevel.getDescription(recoveryId))
                 : transport.findPeerDescription(node).map(NodeDescription::decode);
     }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * or not at all.
  */
 public final class WriteAheadLog implements WalWriter, Closeable {
-    private static final String DIRECTORY = "wal";
+    public static final String DIRECTORY = "wal";
 
     /** Exists from the detection of a loss until the WAL itself records the pending recovery. */
     private static final String LOST_MARKER = "lost";

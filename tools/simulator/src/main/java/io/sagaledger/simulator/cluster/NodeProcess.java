@@ -24,6 +24,10 @@ import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
+import io.sagaledger.placement.recovery.RecoveryFile;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
+import io.sagaledger.placement.recovery.RecoveryPlan;
+import io.sagaledger.placement.recovery.RecoveryState;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
@@ -46,6 +50,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,6 +63,7 @@ public final class NodeProcess {
     private static final int BLOCK_RECORD_COUNT = 16;
 
     private static final long STORAGE_TICK_NANOS = 50 * MILLISECOND;
+    private static final long STOP_DELAY_NANOS = 20 * MILLISECOND;
     private static final long KEY_HASH_SEED = 0x5EED;
 
     private final NodeCapacity capacity;
@@ -71,6 +77,7 @@ public final class NodeProcess {
     private final List<TaskGroup> threads = new ArrayList<>();
     private final List<ShardWorker> workers = new ArrayList<>();
     private final EventLoop consensusLoop;
+    private final RecoveryState recovery;
     private final NodeStorage storage;
     private final CheckedWalWriter wal;
     private final ConsensusNode consensus;
@@ -89,6 +96,10 @@ public final class NodeProcess {
         readThreads = createThread("storage-read");
         consensusLoop = createLoop(createThread("consensus"));
         writeThreads = createThread("storage-write");
+        recovery = new RecoveryFile(node.getDisk().mount(tasks::isAlive))
+                .loadState(ClusterMap.createInitial(
+                        context.topology(), context.config().nodesPerSite()));
+        node.onRecoveryLoaded(recovery.identity());
         storage = openStorage(bootNonce);
         wal = new CheckedWalWriter(storage.getWal(), context.checker(), node);
         consensus = createConsensus(bootNonce);
@@ -98,7 +109,7 @@ public final class NodeProcess {
         });
         placementThread = createThread("placement");
         placementLoop = createLoop(placementThread);
-        placement = createPlacement();
+        placement = createPlacement(bootNonce);
         for (int worker = 0; worker < context.config().workerCount(); worker++) {
             workers.add(createWorker(worker, bootNonce));
         }
@@ -161,19 +172,31 @@ public final class NodeProcess {
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
     }
 
+    public boolean isRecovering() {
+        return consensus.getMetrics().stream().anyMatch(group -> group.status().recovering());
+    }
+
     public List<Integer> listBlockedRecoveries() {
         return consensus.listBlockedRecoveries();
     }
 
-    /** Does what the operator's command does. */
-    public void forceRecovery() {
-        forceRecoveryWithoutMapCommit();
-        placementLoop.execute(placement::onRecoveryForced);
+    /** Does what the operator's route does. The result never completes if the process ends first. */
+    public CompletableFuture<Optional<RecoveryPlan>> forceRecovery() {
+        var result = new CompletableFuture<Optional<RecoveryPlan>>();
+        placementLoop.execute(() -> {
+            var _ = placement.getRecovery().forceRecovery(false).whenComplete((plan, failure) -> {
+                if (failure == null) {
+                    result.complete(plan);
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            });
+        });
+        return result;
     }
 
-    /** Does what the operator's command does on a node of 0.3.0. */
-    public void forceRecoveryWithoutMapCommit() {
-        consensusLoop.execute(consensus::forceRecovery);
+    public RecoveryIdentity getRecoveryIdentity() {
+        return placement.getRecovery().getIdentity();
     }
 
     public List<String> listSetAsideDirectories() {
@@ -280,7 +303,10 @@ public final class NodeProcess {
         FrameSender heartbeatSender = (destination, frame) -> {
             if (isAlive()) {
                 context.sendHeartbeat(
-                        node.getId(), destination, frame, peer -> peer.onConsensusFrame(node.getId(), frame));
+                        node.getId(),
+                        destination,
+                        frame,
+                        filterByRecoveryId(peer -> peer.onConsensusFrame(node.getId(), frame)));
             }
         };
         return new ConsensusNode(
@@ -319,12 +345,15 @@ public final class NodeProcess {
                 loop);
     }
 
-    private PlacementAgent createPlacement() throws IOException {
-        ClusterMap initialMap =
-                ClusterMap.createInitial(context.topology(), context.config().nodesPerSite());
+    private PlacementAgent createPlacement(long bootNonce) throws IOException {
         return new PlacementAgent(
                 new PlacementAgent.Config(
-                        ClusterContext.CLUSTER_ID, node.getId(), initialMap, SimulatedCluster.REREPLICATION_DELAY),
+                        ClusterContext.CLUSTER_ID,
+                        node.getId(),
+                        bootNonce,
+                        context.config().workerCount(),
+                        recovery,
+                        SimulatedCluster.REREPLICATION_DELAY),
                 node.getDisk().mount(tasks::isAlive),
                 storage,
                 new AgentEnvironment());
@@ -365,8 +394,17 @@ public final class NodeProcess {
 
     private void sendFrame(int destination, byte[] frame, Consumer<NodeProcess> receiver) {
         if (isAlive()) {
-            context.sendFrame(node.getId(), destination, frame, receiver);
+            context.sendFrame(node.getId(), destination, frame, filterByRecoveryId(receiver));
         }
+    }
+
+    /** Drops a frame as the transport does. */
+    private Consumer<NodeProcess> filterByRecoveryId(Consumer<NodeProcess> receiver) {
+        return peer -> {
+            if (peer.recovery.identity().id() == recovery.identity().id()) {
+                receiver.accept(peer);
+            }
+        };
     }
 
     private final class StorageEvents implements StorageListener {
@@ -427,10 +465,28 @@ public final class NodeProcess {
         }
 
         @Override
-        public int getFeatureLevel() {
-            return getReplicaStatuses().stream()
-                    .mapToInt(ShardStatus::featureLevel)
-                    .reduce(node.getFeatureLevels().initialLevel(), Math::max);
+        public void sendRecoveryFrame(int destination, byte[] frame) {
+            if (isAlive()) {
+                context.sendFrame(
+                        node.getId(),
+                        destination,
+                        frame,
+                        peer -> peer.placementLoop.execute(
+                                () -> peer.placement.getRecovery().onFrame(node.getId(), frame)));
+            }
+        }
+
+        @Override
+        public void restartNode() {
+            tasks.scheduleTask(tasks.generateDelayNanos(STOP_DELAY_NANOS), () -> {
+                node.crashProcess();
+                node.startProcess();
+            });
+        }
+
+        @Override
+        public long getNanoTime() {
+            return node.getClock().getMonotonicNanos();
         }
 
         @Override

@@ -8,6 +8,7 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.simulator.network.SimulatedNetwork;
 import io.sagaledger.simulator.runtime.Invariant;
 import io.sagaledger.simulator.runtime.Scheduler;
@@ -29,9 +30,12 @@ final class ReplicationChecker {
 
     private static final class Group {
         final Map<Long, LogEntry> entriesByIndex = new HashMap<>();
+        final Map<Long, Long> recoveryIdsByIndex = new HashMap<>();
         final Map<Long, Long> stateHashesByIndex = new HashMap<>();
         /** Entries that a generation has replaced. A replica may apply them until it is fenced. */
         final Set<LogPosition> abandonedEntries = new HashSet<>();
+        /** The forced recovery that has replaced each of those entries, if one has. */
+        final Map<LogPosition, Long> replacingRecoveryIds = new HashMap<>();
 
         final TreeMap<Long, Integer> leadersByTerm = new TreeMap<>();
         final Map<Long, Long> maxLeaseExpiriesByTerm = new HashMap<>();
@@ -47,6 +51,7 @@ final class ReplicationChecker {
     private final Map<Integer, Integer> siteMasksByPayloadHash = new HashMap<>();
 
     private boolean allowsLostEntries;
+    private boolean allowsLogTimeLead;
 
     ReplicationChecker(Scheduler scheduler, Trace trace, SimulatedNetwork network, int groupCount) {
         this.scheduler = scheduler;
@@ -73,33 +78,51 @@ final class ReplicationChecker {
         allowsLostEntries = true;
     }
 
+    void allowLogTimeLead() {
+        allowsLogTimeLead = true;
+    }
+
+    private static LogPosition getPosition(LogEntry entry) {
+        return new LogPosition(entry.index(), entry.term(), entry.timeMillis());
+    }
+
     private boolean isAbandoned(int shard, LogEntry entry) {
-        return groups.get(shard)
-                .abandonedEntries
-                .contains(new LogPosition(entry.index(), entry.term(), entry.timeMillis()));
+        return groups.get(shard).abandonedEntries.contains(getPosition(entry));
     }
 
     /** A new generation replaces entries with its own, or with uncommitted ones of an earlier term that a lost leader had overwritten. */
-    private static void abandonReplacedEntries(Group group, LogEntry entry) {
+    private static void abandonReplacedEntries(Group group, LogEntry entry, RecoveryIdentity recovery) {
         LogEntry replaced = group.entriesByIndex.get(entry.index());
         if (replaced == null
                 || replaced.term() == entry.term()
-                || !Generations.startsGeneration(replaced.term(), group.leadersByTerm.lastKey())) {
+                || !(recovery.ancestorIds().contains(group.recoveryIdsByIndex.get(entry.index()))
+                        || Generations.startsGeneration(replaced.term(), group.leadersByTerm.lastKey()))) {
             return;
         }
         for (long index = entry.index(); group.entriesByIndex.containsKey(index); index++) {
             LogEntry abandoned = group.entriesByIndex.remove(index);
-            group.abandonedEntries.add(new LogPosition(index, abandoned.term(), abandoned.timeMillis()));
+            group.abandonedEntries.add(getPosition(abandoned));
+            if (recovery.ancestorIds().contains(group.recoveryIdsByIndex.get(index))) {
+                group.replacingRecoveryIds.put(getPosition(abandoned), recovery.id());
+            }
             group.stateHashesByIndex.remove(index);
         }
     }
 
     void checkCommittedEntry(SimulatedNode node, int shard, LogEntry entry) {
         if (isAbandoned(shard, entry)) {
+            Long replacingId = groups.get(shard).replacingRecoveryIds.get(getPosition(entry));
+            Invariant.ONE_ENTRY_PER_INDEX.checkCondition(
+                    replacingId == null
+                            || replacingId != node.getStartupRecovery().id(),
+                    "node=%s committed %s in shard=%s, which its own forced recovery has replaced",
+                    node,
+                    entry,
+                    shard);
             return;
         }
         if (allowsLostEntries) {
-            abandonReplacedEntries(groups.get(shard), entry);
+            abandonReplacedEntries(groups.get(shard), entry, node.getStartupRecovery());
         }
         Map<Long, LogEntry> entries = groups.get(shard).entriesByIndex;
         LogEntry first = entries.putIfAbsent(entry.index(), entry);
@@ -112,6 +135,9 @@ final class ReplicationChecker {
                     equal, "node=%s committed %s in shard=%s, expected %s", node, entry, shard, first);
             return;
         }
+        groups.get(shard)
+                .recoveryIdsByIndex
+                .put(entry.index(), node.getStartupRecovery().id());
         trace.recordEvent(
                 TraceEvent.ENTRY_COMMITTED, node, "shard", shard, "term", entry.term(), "index", entry.index());
         int syncedSiteCount =
@@ -137,7 +163,7 @@ final class ReplicationChecker {
                 shard);
         long leadMillis = entry.timeMillis() - scheduler.getWallMillis();
         Invariant.LOG_TIME.checkCondition(
-                leadMillis <= MAX_LOG_TIME_LEAD_MILLIS,
+                allowsLogTimeLead || leadMillis <= MAX_LOG_TIME_LEAD_MILLIS,
                 "log time is %s ms ahead of the true time at %s in shard=%s",
                 leadMillis,
                 entry,

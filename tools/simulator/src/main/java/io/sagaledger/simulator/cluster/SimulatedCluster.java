@@ -130,6 +130,11 @@ public final class SimulatedCluster {
         context.checker().allowLostEntries();
     }
 
+    /** Lets log time follow a majority of clocks that are ahead. */
+    public void allowLogTimeLead() {
+        context.checker().allowLogTimeLead();
+    }
+
     /** Starts, resumes and connects {@code nodes}. */
     public void healNodes(List<SimulatedNode> nodes) {
         getNetwork().connectNodes(getIds(nodes));
@@ -156,12 +161,20 @@ public final class SimulatedCluster {
                 .orElse(0);
     }
 
+    private boolean hasCommonRecovery(NodeProcess process) {
+        return process.getRecoveryIdentity().isEstablished()
+                && getNodes().stream()
+                        .allMatch(node -> node.getStartupRecovery().id()
+                                == process.getRecoveryIdentity().id());
+    }
+
     private List<Object> listUnready() {
         List<Object> unready = new ArrayList<>();
         for (SimulatedNode node : getNodes()) {
             NodeProcess process = node.findProcess();
             if (process == null
                     || !process.isPlacementApplied()
+                    || !hasCommonRecovery(process)
                     || process.getClusterMap().version() < getNewestMapVersion()) {
                 unready.add(node);
             } else {

@@ -6,6 +6,7 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.placement.Footprint;
+import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.simulator.disk.InjectedIoException;
@@ -49,6 +50,7 @@ public final class SimulatedNode {
     private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
     private Footprint capacity = Footprint.ZERO;
+    private RecoveryIdentity recovery = RecoveryIdentity.INITIAL;
     private boolean recovered = true;
     private boolean dataReplaced;
     private boolean corrupted;
@@ -194,6 +196,7 @@ public final class SimulatedNode {
         crashProcess();
         recovered = false;
         dataReplaced = true;
+        recovery = RecoveryIdentity.INITIAL;
         context.trace().recordEvent(TraceEvent.DISK_REPLACED, this);
     }
 
@@ -241,6 +244,25 @@ public final class SimulatedNode {
 
     Witness getWitness() {
         return witness;
+    }
+
+    /** Returns the recovery with which the latest process started. */
+    public RecoveryIdentity getStartupRecovery() {
+        return recovery;
+    }
+
+    /** A node joins an established recovery only without its data. */
+    void onRecoveryLoaded(RecoveryIdentity loaded) {
+        if (loaded.id() != recovery.id()) {
+            context.trace()
+                    .recordEvent(
+                            loaded.isEstablished() ? TraceEvent.RECOVERY_JOINED_EMPTY : TraceEvent.RECOVERY_JOINED,
+                            this,
+                            loaded.formatId());
+            recovered = false;
+            dataReplaced |= loaded.isEstablished();
+        }
+        recovery = loaded;
     }
 
     void onStarted(DiskState diskState) {

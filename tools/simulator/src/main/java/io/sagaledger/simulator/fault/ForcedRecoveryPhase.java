@@ -15,10 +15,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
-/** Loses committed entries of the shards on one node of each site, and forces their recovery as an operator would. */
+/**
+ * Loses committed entries of the shards on one node of each site, and forces a recovery as an operator would. Participants fail and the absent nodes
+ * return with their disks at any step, one clock can be wrong, and a second recovery can follow.
+ */
 public final class ForcedRecoveryPhase {
     private static final long MAX_STAGE_NANOS = 3 * SECOND;
+
+    /** The plan follows the request by up to 5 s, and the recovery takes about 2 s more. */
+    private static final long MAX_FAULT_DELAY_NANOS = 9 * SECOND;
+
+    private static final long MAX_CLOCK_ERROR_MILLIS = 3_600_000;
+
+    /** Lets a recovery finish, or count as blocked again. */
+    private static final long REQUEST_INTERVAL_NANOS = 15 * SECOND;
+
+    /** The faults end during the first request, and can interrupt that one only. */
+    private static final int MAX_REPEATED_REQUESTS = 2;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -32,6 +47,15 @@ public final class ForcedRecoveryPhase {
 
     /** Needs a healed cluster with undamaged disks, and leaves it healed. */
     public void loseEntries() {
+        cluster.allowLostEntries();
+        runRecovery();
+        if (random.nextInt(3) == 0) {
+            cluster.awaitServing();
+            runRecovery();
+        }
+    }
+
+    private void runRecovery() {
         int shard = random.nextInt(cluster.getTopology().sharding().getGroupCount());
         int[] memberIds = Objects.requireNonNull(cluster.getNodes().getFirst().findProcess())
                 .getClusterMap()
@@ -44,7 +68,6 @@ public final class ForcedRecoveryPhase {
         List<SimulatedNode> lagging = members.subList(0, 2);
         List<SimulatedNode> absent = members.subList(2, 4);
         SimulatedNode wiped = members.getLast();
-        cluster.allowLostEntries();
 
         Runnable reconnect = cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(lagging));
         runStage();
@@ -57,12 +80,18 @@ public final class ForcedRecoveryPhase {
         reconnect.run();
         wiped.startProcess();
         Invariant.LIVENESS.checkCondition(
-                scheduler.runUntil(() -> isBlocked(wiped), SimulatedCluster.LIVENESS_TIMEOUT_NANOS),
+                scheduler.runUntil(
+                        () -> isBlocked(wiped) && hasSameRecovery(wiped, lagging.getFirst()),
+                        SimulatedCluster.LIVENESS_TIMEOUT_NANOS),
                 "node=%s reports no blocked recovery",
                 wiped);
-        cluster.getTrace().recordEvent(TraceEvent.RECOVERY_FORCED, wiped);
-        Objects.requireNonNull(wiped.findProcess()).forceRecovery();
 
+        List<SimulatedNode> present = cluster.getNodes().stream()
+                .filter(node -> !absent.contains(node))
+                .toList();
+        Randoms.chooseElements(random, present, random.nextInt(1, 3)).forEach(this::requestRecovery);
+        scheduleFaults(present, absent);
+        scheduler.runFor(MAX_FAULT_DELAY_NANOS);
         runStage();
         if (random.nextBoolean()) {
             cluster.getLastLeader(
@@ -71,10 +100,73 @@ public final class ForcedRecoveryPhase {
             runStage();
         }
         cluster.healNodes(cluster.getNodes());
+        repeatInterruptedRequest();
+    }
+
+    private void scheduleFaults(List<SimulatedNode> present, List<SimulatedNode> absent) {
+        if (random.nextBoolean()) {
+            // Earlier faults may have left two clocks wrong, and a third would move log time.
+            cluster.getNodes().forEach(node -> node.getClock().setJumpMillis(0));
+            Randoms.chooseElement(random, present)
+                    .getClock()
+                    .setJumpMillis(random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS));
+        }
+        for (SimulatedNode node : Randoms.chooseElements(random, present, random.nextInt(3))) {
+            boolean losesPower = random.nextBoolean();
+            scheduleFault(() -> {
+                if (losesPower) {
+                    node.losePower();
+                } else {
+                    node.crashProcess();
+                }
+                scheduler.scheduleTask(random.nextLong(SECOND), node::startProcess);
+            });
+        }
+        for (SimulatedNode node : Randoms.chooseElements(random, absent, random.nextInt(3))) {
+            scheduleFault(() -> cluster.healNodes(
+                    Stream.concat(present.stream(), Stream.of(node)).toList()));
+        }
+    }
+
+    private void scheduleFault(Runnable fault) {
+        long earliestNanos = random.nextInt(4) == 0 ? 0 : 5 * SECOND;
+        scheduler.scheduleTask(random.nextLong(earliestNanos, MAX_FAULT_DELAY_NANOS), fault);
+    }
+
+    private void repeatInterruptedRequest() {
+        for (int requestCount = 0; !scheduler.runUntil(this::isRecovered, REQUEST_INTERVAL_NANOS); requestCount++) {
+            Invariant.LIVENESS.checkCondition(
+                    requestCount < MAX_REPEATED_REQUESTS,
+                    "the recovery is unfinished after requestCount=%s repetitions",
+                    requestCount);
+            requestRecovery(Randoms.chooseElement(random, cluster.getNodes()));
+        }
+    }
+
+    private boolean isRecovered() {
+        return cluster.getNodes().stream().allMatch(node -> {
+            NodeProcess process = node.findProcess();
+            return process != null
+                    && process.getRecoveryIdentity().isEstablished()
+                    && hasSameRecovery(node, cluster.getNodes().getFirst())
+                    && !process.isRecovering();
+        });
+    }
+
+    private void requestRecovery(SimulatedNode coordinator) {
+        NodeProcess process = coordinator.findProcess();
+        if (process != null) {
+            cluster.getTrace().recordEvent(TraceEvent.RECOVERY_FORCED, coordinator);
+            var _ = process.forceRecovery();
+        }
     }
 
     private void runStage() {
         scheduler.runFor(random.nextLong(MILLISECOND, MAX_STAGE_NANOS));
+    }
+
+    private static boolean hasSameRecovery(SimulatedNode node, SimulatedNode other) {
+        return node.getStartupRecovery().id() == other.getStartupRecovery().id();
     }
 
     private static boolean isBlocked(SimulatedNode node) {

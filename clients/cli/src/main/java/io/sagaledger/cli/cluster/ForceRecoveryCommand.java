@@ -1,0 +1,224 @@
+package io.sagaledger.cli.cluster;
+
+import io.sagaledger.cli.api.ConnectionOptions;
+import io.sagaledger.client.admin.RefusedException;
+import io.sagaledger.server.command.RootCommand;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Asks one node to coordinate a forced recovery, and follows it. It keeps no state, so a repetition resumes an interrupted recovery. */
+@Command(
+        name = "force-recovery",
+        description = "Continue with the data of only the nodes that answer. Read the runbook first.")
+final class ForceRecoveryCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** The wait for a recovery, which includes a restart of its nodes, in multiples of {@code --retry-timeout-s}. */
+    private static final int TIMEOUT_FACTOR = 6;
+
+    private record NodeState(ClusterApi.Node node, ClusterApi client, ClusterApi.LocalState state) {
+        boolean isPending() {
+            return state.recovery() != null && !state.recovery().established();
+        }
+    }
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Parameters(
+            paramLabel = "NODE",
+            arity = "0..1",
+            description = "The node that coordinates. Default: one with a blocked shard.")
+    private @Nullable String nodeId;
+
+    @Option(names = "--accept-data-loss", description = "Accept the loss of what only the absent nodes hold.")
+    private boolean acceptDataLoss;
+
+    @Option(names = "--dry-run", description = "Show the plan, and change nothing.")
+    private boolean dryRun;
+
+    /** A plan uses the replica that the source of a move retains, so nothing needs this consent of earlier releases. */
+    @Option(names = "--omit-move-sources", hidden = true)
+    boolean omitMoveSources;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!acceptDataLoss && !dryRun) {
+            throw new IllegalArgumentException(
+                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss; --dry-run shows what it would give up. "
+                            + "If the absent machines are gone, first start empty nodes for them: "
+                            + "that recovers without loss unless three disks were lost");
+        }
+        // The recovery can lose the command's own token, and restore that of init.
+        try (ClusterApi client = new ClusterApi(connection.createConfig());
+                ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
+            return forceRecovery(
+                    List.of(client, initialClient), client.getPlacement().nodes());
+        }
+    }
+
+    private int forceRecovery(List<ClusterApi> clients, List<ClusterApi.Node> nodes)
+            throws IOException, InterruptedException {
+        List<NodeState> candidates = listCoordinators(clients, nodes);
+        List<String> refusals = new ArrayList<>();
+        for (NodeState candidate : candidates) {
+            try {
+                Optional<ClusterApi.RecoveryPlan> plan = candidate.client().forceRecovery(candidate.node(), dryRun);
+                return plan.isPresent()
+                        ? followPlan(clients, nodes, plan.get())
+                        : resumePendingRecovery(clients, candidates);
+            } catch (RefusedException refusal) {
+                // A node that is cut off must not prevent the recovery of the others. A refused plan is the same at
+                // every node.
+                refusals.add("node=%s: %s".formatted(candidate.node().id(), refusal.getMessage()));
+                if (refusal.isConflict()) {
+                    break;
+                }
+            } catch (IOException exception) {
+                if (dryRun) {
+                    throw exception;
+                }
+                System.err.printf(
+                        "Possibly forced: node=%s: %s. Repeat this command.%n",
+                        candidate.node().id(), exception.getMessage());
+                return RootCommand.EXIT_OUTCOME_UNKNOWN;
+            }
+        }
+        if (!refusals.isEmpty()) {
+            throw new IOException("no recovery was forced: " + String.join("; ", refusals));
+        }
+        return resumePendingRecovery(clients, List.of());
+    }
+
+    /** Returns the nodes that are blocked or in a pending recovery, the latter first. */
+    private List<NodeState> listCoordinators(List<ClusterApi> clients, List<ClusterApi.Node> nodes) throws IOException {
+        List<ClusterApi.Node> selected = nodes.stream()
+                .filter(node -> nodeId == null || node.id().equals(nodeId))
+                .toList();
+        if (selected.isEmpty()) {
+            throw new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId));
+        }
+        List<NodeState> states = readStates(clients, selected);
+        if (states.isEmpty()) {
+            throw new IOException(nodeId == null ? "no node answers" : "node=%s does not answer".formatted(nodeId));
+        }
+        return states.stream()
+                .filter(node ->
+                        node.isPending() || !node.state().blockedShards().isEmpty())
+                .sorted(Comparator.comparing(node -> !node.isPending()))
+                .toList();
+    }
+
+    private int followPlan(List<ClusterApi> clients, List<ClusterApi.Node> nodes, ClusterApi.RecoveryPlan plan)
+            throws IOException, InterruptedException {
+        RecoveryPlanReport.printPlan(plan);
+        if (dryRun) {
+            System.out.println(
+                    "Nothing was changed. To start this recovery, repeat the command with --accept-data-loss instead of --dry-run.");
+            return 0;
+        }
+        List<ClusterApi.Node> participants = nodes.stream()
+                .filter(node -> plan.participants().contains(node.id()))
+                .toList();
+        if (!awaitRecovery(clients, participants, recovery -> recovery.id().equals(plan.id()))) {
+            return RootCommand.EXIT_OUTCOME_UNKNOWN;
+        }
+        Set<Integer> forcedShards = plan.shards().stream()
+                .filter(ClusterApi.LogSource::blocked)
+                .map(ClusterApi.LogSource::shard)
+                .collect(Collectors.toCollection(TreeSet::new));
+        System.out.printf(
+                "Forced the recovery of shards %s on %s, with recovery_id=%s.%n",
+                forcedShards, String.join(", ", plan.participants()), plan.id());
+        printLostControls(forcedShards::contains);
+        return 0;
+    }
+
+    /** An earlier command can have started a recovery that is not blocked and has not finished. */
+    private int resumePendingRecovery(List<ClusterApi> clients, List<NodeState> states)
+            throws IOException, InterruptedException {
+        List<ClusterApi.Node> pendingNodes = states.stream()
+                .filter(NodeState::isPending)
+                .map(NodeState::node)
+                .toList();
+        if (pendingNodes.isEmpty() || dryRun) {
+            System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
+            return 0;
+        }
+        if (!awaitRecovery(clients, pendingNodes, _ -> true)) {
+            return RootCommand.EXIT_OUTCOME_UNKNOWN;
+        }
+        System.out.println("The forced recovery of an earlier command has finished.");
+        printLostControls(_ -> true);
+        return 0;
+    }
+
+    private void printLostControls(IntPredicate isForcedShard) throws IOException, InterruptedException {
+        LostControlsReport.printReport(
+                List.of(connection.createConfig(), connection.createInitialTokenConfig()), isForcedShard);
+    }
+
+    /** Returns whether all {@code nodes} have recovered their replicas in an established recovery that {@code isExpected} before the timeout. */
+    private boolean awaitRecovery(
+            List<ClusterApi> clients, List<ClusterApi.Node> nodes, Predicate<ClusterApi.Recovery> isExpected)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime()
+                + connection
+                        .createConfig()
+                        .retryTimeout()
+                        .multipliedBy(TIMEOUT_FACTOR)
+                        .toNanos();
+        List<ClusterApi.Node> remaining = new ArrayList<>(nodes);
+        while (true) {
+            for (NodeState node : readStates(clients, remaining)) {
+                ClusterApi.Recovery recovery = node.state().recovery();
+                if (recovery != null
+                        && recovery.established()
+                        && isExpected.test(recovery)
+                        && node.state().recoveringShards().isEmpty()) {
+                    remaining.remove(node.node());
+                }
+            }
+            if (remaining.isEmpty()) {
+                return true;
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                System.err.printf(
+                        "The recovery has not finished on nodes=%s, which may still be restarting or copying. Start any that is down and repeat this command; without it, a repetition gives up its data.%n",
+                        remaining.stream().map(ClusterApi.Node::id).toList());
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Asks each node with the first of {@code clients} that it answers. */
+    private static List<NodeState> readStates(List<ClusterApi> clients, List<ClusterApi.Node> nodes) {
+        return nodes.stream()
+                .gather(Gatherers.mapConcurrent(
+                        Math.max(1, nodes.size()),
+                        node -> clients.stream()
+                                .flatMap(client -> client.findLocalState(node).stream()
+                                        .map(state -> new NodeState(node, client, state)))
+                                .findFirst()))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+}
