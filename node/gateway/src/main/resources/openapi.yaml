@@ -457,6 +457,18 @@ paths:
           in: query
           description: Also reports each hold when it becomes held, as a transfer line with that state.
           schema: {type: string, enum: [holds]}
+        - name: from
+          in: query
+          description: Starts at the transfers that ended at or after this time. It cannot be combined with cursor.
+          schema: {type: string, format: date-time}
+        - name: partition
+          in: query
+          description: Selects one of partition_count disjoint parts. All transfers of one payer are in one partition.
+          schema: {type: integer, minimum: 0}
+        - name: partition_count
+          in: query
+          description: Required with partition, and at most the number of shards.
+          schema: {type: integer, minimum: 1}
       responses:
         '200':
           description: Transfer lines, with a cursor line after each group.

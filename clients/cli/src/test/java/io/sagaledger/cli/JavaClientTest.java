@@ -1,9 +1,12 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sagaledger.client.Account;
 import io.sagaledger.client.EventPage;
+import io.sagaledger.client.EventReader;
+import io.sagaledger.client.EventSelection;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
@@ -12,9 +15,11 @@ import io.sagaledger.devcluster.LocalCluster;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +56,43 @@ class JavaClientTest {
                     .isEqualTo(15);
             assertThat(client.withLocalReads().getAccounts(List.of(1030L)).join())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void followsThePartitionsOfTheEventsFromATime() throws Exception {
+        SharedCluster.getReadyCluster();
+        try (SagaledgerClient client = SharedCluster.createClient()) {
+            client.createAccount(new NewAccount(1031, "PLN", 0)).join();
+            Transfer earlier = client.deposit(1031, "earlier", 5).join();
+            // Two log entries can have the same time.
+            await().until(() -> Instant.now()
+                    .isAfter(Instant.parse(earlier.steps().getLast().time()).plusMillis(500)));
+            Transfer first = client.deposit(1031, "first", 5).join();
+            var selection = EventSelection.ALL.withFrom(
+                    Instant.parse(first.steps().getLast().time()));
+
+            List<Integer> partitions = IntStream.range(0, 3)
+                    .filter(partition -> client.listEvents(null, 1_000, selection.withPartition(partition, 3))
+                            .join()
+                            .transfers()
+                            .contains(first))
+                    .boxed()
+                    .toList();
+
+            assertThat(partitions).hasSize(1);
+            try (EventReader reader = client.openEventReader(null, selection.withPartition(partitions.getFirst(), 3))) {
+                List<String> keys = new ArrayList<>();
+                for (String key : List.of("second", "third")) {
+                    client.deposit(1031, key, 5).join();
+                    while (!keys.contains(key)) {
+                        reader.readPage().transfers().stream()
+                                .filter(event -> event.payee() == 1031)
+                                .forEach(event -> keys.add(event.key()));
+                    }
+                }
+                assertThat(keys).containsExactly("first", "second", "third");
+            }
         }
     }
 

@@ -77,9 +77,9 @@ final class Dispatcher implements AutoCloseable {
                 nodes::checkHealth, NodeConnection.TICK_MILLIS, NodeConnection.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    synchronized EventReader openEventReader(@Nullable String cursor, boolean includeHolds) {
+    synchronized EventReader openEventReader(@Nullable String cursor, EventSelection selection) {
         checkOpen();
-        var reader = new EventReader(this, config.retryTimeout(), cursor, includeHolds);
+        var reader = new EventReader(this, config.retryTimeout(), cursor, selection);
         eventReaders.add(reader);
         reader.startReading();
         return reader;

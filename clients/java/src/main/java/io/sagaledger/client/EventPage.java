@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A part of the event stream. {@code cursor} covers {@code transfers}; store it after processing them. */
@@ -14,20 +13,6 @@ public record EventPage(List<Transfer> transfers, String cursor) {
             @Nullable Transfer transfer,
             @Nullable String cursor,
             @Nullable JsonNode error) {}
-
-    static String createPath(@Nullable String cursor, boolean follow, boolean includeHolds) {
-        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-        if (!follow) {
-            query.add("follow=false");
-        }
-        if (includeHolds) {
-            query.add("include=holds");
-        }
-        if (cursor != null) {
-            query.add("cursor=" + ApiUrls.encodeComponent(cursor));
-        }
-        return "/v1/events" + query;
-    }
 
     /** Reads to the first cursor after {@code targetCount} transfers, or to the last cursor of the stream. */
     static EventPage readPage(JsonParser parser, int targetCount) throws IOException {

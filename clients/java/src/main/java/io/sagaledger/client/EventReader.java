@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader implements AutoCloseable {
     private final Dispatcher dispatcher;
     private final Duration retryTimeout;
-    private final boolean includeHolds;
+    private final EventSelection selection;
     private final Thread thread = Thread.ofVirtual().unstarted(this::followStream);
 
     // Confined to thread.
@@ -34,11 +34,11 @@ public final class EventReader implements AutoCloseable {
     private final Semaphore pagePermit = new Semaphore(1);
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
-    EventReader(Dispatcher dispatcher, Duration retryTimeout, @Nullable String cursor, boolean includeHolds) {
+    EventReader(Dispatcher dispatcher, Duration retryTimeout, @Nullable String cursor, EventSelection selection) {
         this.dispatcher = dispatcher;
         this.retryTimeout = retryTimeout;
         this.cursor = cursor;
-        this.includeHolds = includeHolds;
+        this.selection = selection;
     }
 
     void startReading() {
@@ -85,7 +85,7 @@ public final class EventReader implements AutoCloseable {
 
     /** Returns when the stream must be resumed. */
     private void requestStream() {
-        String path = EventPage.createPath(cursor, true, includeHolds);
+        String path = selection.createPath(cursor, true);
         var request = new NodeConnection.Request("GET", path, "", BodyPublishers.noBody());
         NodeConnection node = dispatcher.selectNode();
         try {

@@ -287,10 +287,14 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** If {@code includeHolds}, each hold also appears when it becomes held, with that state. */
     public CompletableFuture<EventPage> listEvents(@Nullable String cursor, int targetCount, boolean includeHolds) {
+        return listEvents(cursor, targetCount, EventSelection.ALL.withHolds(includeHolds));
+    }
+
+    public CompletableFuture<EventPage> listEvents(@Nullable String cursor, int targetCount, EventSelection selection) {
         if (targetCount < 1) {
             throw new IllegalArgumentException("targetCount=%s must be at least 1".formatted(targetCount));
         }
-        String path = EventPage.createPath(cursor, false, includeHolds);
+        String path = selection.createPath(cursor, false);
         return dispatcher.submitRequest(
                 "GET", path, NO_BODY, Operation.Kind.READ, parser -> EventPage.readPage(parser, targetCount));
     }
@@ -306,7 +310,11 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** If {@code includeHolds}, each hold also appears when it becomes held, with that state. */
     public EventReader openEventReader(@Nullable String cursor, boolean includeHolds) {
-        return dispatcher.openEventReader(cursor, includeHolds);
+        return openEventReader(cursor, EventSelection.ALL.withHolds(includeHolds));
+    }
+
+    public EventReader openEventReader(@Nullable String cursor, EventSelection selection) {
+        return dispatcher.openEventReader(cursor, selection);
     }
 
     /** Passes the approval requests and notices of the token's participant to {@code handler}, until the consumer is closed. Its delivery must be pull. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -62,6 +63,24 @@ class EventReaderTest {
                         .withRetryTimeout(Duration.ofSeconds(retrySeconds)));
                 var reader = client.openEventReader("old")) {
             assertThatThrownBy(reader::readPage).hasMessageStartingWith(code);
+        }
+    }
+
+    @Test
+    void resumesItsPartitionAtTheCursorInsteadOfTheStartTime() throws Exception {
+        var selection = EventSelection.ALL
+                .withFrom(Instant.parse("2027-01-31T00:00:00Z"))
+                .withPartition(1, 4);
+        try (var node = new MockNode(request -> new MockNode.Response(
+                        200,
+                        "{\"cursor\":\"%s\"}\n{\"error\":{\"status\":503,\"code\":\"no_quorum\"}}\n"
+                                .formatted(request.url().getQuery())));
+                var client = node.createClient();
+                var reader = client.openEventReader(null, selection)) {
+            String firstQuery = reader.readPage().cursor();
+
+            assertThat(firstQuery).isEqualTo("partition=1&partition_count=4&from=2027-01-31T00:00:00Z");
+            assertThat(reader.readPage().cursor()).isEqualTo("partition=1&partition_count=4&cursor=" + firstQuery);
         }
     }
 

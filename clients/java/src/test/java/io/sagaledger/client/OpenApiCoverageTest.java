@@ -105,7 +105,11 @@ class OpenApiCoverageTest {
                 client -> client.submitVerdict("id", true, 1),
                 client -> client.submitVerdict("id", ApprovalType.APPROVE_CREDIT, false, 1, "AC04"));
         addCalls("createRefund", client -> client.createRefund("id", "key", 1, "MD06", 7_000L));
-        addCalls("streamEvents", client -> client.listEvents("cursor", 1, true));
+        addCalls(
+                "streamEvents",
+                client -> client.listEvents("cursor", 1, true),
+                client -> client.listEvents(
+                        null, 1, EventSelection.ALL.withFrom(Instant.EPOCH).withPartition(1, 2)));
         addCalls("listLosses", client -> client.listLosses(1, "cursor"));
         addCalls("resolveLoss", client -> client.resolveLoss("id", 1L));
         addCalls("getAudit", client -> client.getAudit(true));

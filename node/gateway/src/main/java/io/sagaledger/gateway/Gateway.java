@@ -16,6 +16,7 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.sagaledger.gateway.api.EventFeed;
 import io.sagaledger.gateway.api.HttpRouter;
 import io.sagaledger.gateway.http.AnonymousMemory;
 import io.sagaledger.gateway.http.ConnectionInitializer;
@@ -92,9 +93,10 @@ public final class Gateway implements AutoCloseable {
         Map<EventExecutor, ConnectionInitializer.LoopServices> services = new HashMap<>();
         int eventLoopCount =
                 (int) StreamSupport.stream(eventLoops.spliterator(), false).count();
+        EventFeed eventFeed = new EventFeed(context, eventLoops.iterator().next());
         for (EventExecutor eventLoop : eventLoops) {
             FlushQueue flushQueue = new FlushQueue(eventLoop);
-            HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
+            HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes, eventFeed);
             var anonymousMemory =
                     new AnonymousMemory(context.config().memoryBudget(), eventLoopCount, System::nanoTime);
             var interruptions = new InterruptionMonitor(

@@ -101,6 +101,10 @@ final class DuplexClient extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(false);
     }
 
+    void resumeReading() {
+        channel.config().setAutoRead(true);
+    }
+
     void cancelRequest() {
         channel.close().syncUninterruptibly();
     }

@@ -3,14 +3,12 @@ package io.sagaledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EventStreamTest extends GatewayTestBase {
+class EventStreamTest extends EventTestBase {
     /** What format 1 sent first on a stream without a cursor: offset 0 for every shard. */
     private static final String RELEASED_FIRST_CURSOR = "AgR0ZXN0AwAAAG7Eysg";
 
@@ -95,7 +93,7 @@ class EventStreamTest extends GatewayTestBase {
     @Test
     void deliversTheEventsOfAShardWhoseLocalReplicaIsCutOff() throws Exception {
         backend.override = request -> request instanceof ListEvents read && read.shard() == 0 && !read.confirmed()
-                ? new Response.EventPage(List.of(), read.offset())
+                ? Response.EventPage.createEmpty(read.offset())
                 : null;
         addEvent(0, "key");
 
@@ -106,7 +104,7 @@ class EventStreamTest extends GatewayTestBase {
 
     @Test
     void deliversEventsWhileTheConfirmationsOfIdleShardsAreSlow() throws Exception {
-        // With this many streams, each reads one page at a time.
+        // With this many streams, each replay reads one page at a time.
         List<DuplexClient> streams = new ArrayList<>();
         for (int index = 0; index < 17; index++) {
             streams.add(openEvents(FakeBackend.OPERATOR_TOKEN, ""));
@@ -114,7 +112,7 @@ class EventStreamTest extends GatewayTestBase {
         }
         backend.deferredRequests =
                 request -> request instanceof ListEvents read && read.shard() != 0 && read.confirmed();
-        while (backend.deferredResponses.size() < streams.size()) {
+        while (backend.deferredResponses.size() < FakeBackend.SHARD_COUNT - 1) {
             Thread.sleep(10);
         }
 
@@ -283,7 +281,7 @@ class EventStreamTest extends GatewayTestBase {
         String earlierCursor = readEndCursor();
         // Shard 1 has no checksum, because retention has deleted the bytes before its offset.
         backend.override = request ->
-                request instanceof ListEvents list && list.shard() == 1 ? new Response.EventPage(List.of(), 1) : null;
+                request instanceof ListEvents list && list.shard() == 1 ? Response.EventPage.createEmpty(1) : null;
         String cursor = issuedAfterDeletion ? readEndCursor() : earlierCursor;
         assertThat(getOpeningStatus(cursor)).isEqualTo(200);
 
@@ -326,15 +324,14 @@ class EventStreamTest extends GatewayTestBase {
 
     @Test
     void keepsReadingItsPositionWhileClientIsSlow() throws Exception {
-        Response.EventPage fullPage =
-                new Response.EventPage(Collections.nCopies(256, FakeBackend.createCompletedTransfer("key")), 7);
+        List<Response.Transfer> transfers = Collections.nCopies(256, FakeBackend.createCompletedTransfer("key"));
         CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
         backend.override = request -> {
             if (request instanceof ListEvents read && read.offset() > 0) {
                 if (read.limit() == 0) {
                     renewals.countDown();
                 }
-                return fullPage;
+                return FakeBackend.createFullPage(transfers, read.offset());
             }
             return null;
         };
@@ -371,47 +368,5 @@ class EventStreamTest extends GatewayTestBase {
         restartGateway(GatewayLimits.DEFAULT, null);
 
         assertCursorRefused(cursor, "another cluster");
-    }
-
-    private void assertCursorRefused(String cursor, String expectedDetail) throws Exception {
-        Reply reply = sendAsOperator("GET /v1/events?follow=false&cursor=" + cursor, "");
-        assertThat(reply.status()).isEqualTo(400);
-        assertThat(reply.getText("detail")).contains(expectedDetail);
-    }
-
-    private String readEndCursor() throws Exception {
-        return openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false")
-                .readRemainingLines()
-                .getLast()
-                .get("cursor")
-                .asText();
-    }
-
-    private int getOpeningStatus(String cursor) throws Exception {
-        return sendUnchecked(
-                        buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /v1/events?follow=false&cursor=" + cursor, ""))
-                .statusCode();
-    }
-
-    private void addEventsToAllShards(int eventCount) {
-        IntStream.range(0, eventCount * FakeBackend.SHARD_COUNT)
-                .forEach(index -> addEvent(index % FakeBackend.SHARD_COUNT, "key-" + index));
-    }
-
-    private void addEvent(int shard, String key) {
-        backend.events.get(shard).add(FakeBackend.createCompletedTransfer(key));
-    }
-
-    private DuplexClient openEvents(String token, String query) {
-        DuplexClient stream = openStream(false, token, HttpMethod.GET, "/v1/events?" + query);
-        stream.endRequest();
-        return stream;
-    }
-
-    private static List<String> getKeys(List<JsonNode> lines) {
-        return lines.stream()
-                .filter(line -> line.has("transfer"))
-                .map(line -> line.at("/transfer/key").asText())
-                .toList();
     }
 }

@@ -35,6 +35,7 @@ import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
@@ -59,6 +60,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A backend with canned responses. Accounts 1 to 3 belong to participants 1 to 3, and the one transfer goes from 1 to 2. */
@@ -91,7 +93,7 @@ class FakeBackend implements Backend {
             .toList();
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
-    /** The principals of the {@link ListEvents} in {@link #requests}. */
+    /** The principals of those {@link ListEvents} in {@link #requests} that a shard queues by principal. */
     final Queue<Principal> eventReaders = new ConcurrentLinkedQueue<>();
     /** The envelopes of the writes in {@link #requests}. */
     final Queue<FencedWrite> fencedWrites = new ConcurrentLinkedQueue<>();
@@ -163,7 +165,7 @@ class FakeBackend implements Backend {
     @Override
     public RequestChannel openChannel(Executor eventLoop) {
         return (principal, request, callback) -> {
-            if (request instanceof ListEvents) {
+            if (request instanceof ListEvents list && list.subscribers() == null && list.offset() != Long.MAX_VALUE) {
                 eventReaders.add(principal);
             }
             submitRequest(request, response -> eventLoop.execute(() -> callback.accept(response)));
@@ -246,10 +248,38 @@ class FakeBackend implements Backend {
                 ? history.size()
                 : Math.clamp(request.offset() - 1, droppedEventCount, history.size());
         int end = Math.min(history.size(), start + request.limit());
+        EventSubscribers subscribers = request.subscribers();
+        List<Long> offsets = LongStream.rangeClosed(start + 1, end)
+                .filter(offset -> subscribers == null || isSelected(history.get((int) offset - 1), subscribers))
+                .boxed()
+                .toList();
         return new Response.EventPage(
-                history.subList(start, end),
+                offsets.stream()
+                        .map(offset -> history.get(offset.intValue() - 1))
+                        .toList(),
+                offsets,
                 end + 1L,
-                end == 0 ? 1 : history.get(end - 1).key().hashCode() | 1);
+                end == 0 ? 1 : history.get(end - 1).key().hashCode() | 1,
+                end < history.size(),
+                end - start);
+    }
+
+    private static boolean isSelected(Response.Transfer event, EventSubscribers subscribers) {
+        return event.state().isTerminal()
+                ? subscribers.selectsOutcome(event.payerParticipantId(), event.payeeParticipantId())
+                : subscribers.selectsHoldNotice(event.payerParticipantId(), event.payeeParticipantId());
+    }
+
+    /** Returns a page that has {@code transfers} from {@code offset} on, and that more follow. */
+    static Response.EventPage createFullPage(List<Response.Transfer> transfers, long offset) {
+        long nextOffset = offset + transfers.size();
+        return new Response.EventPage(
+                transfers,
+                LongStream.range(offset, nextOffset).boxed().toList(),
+                nextOffset,
+                1,
+                true,
+                transfers.size());
     }
 
     static Response.Account createAccount(long id) {

@@ -158,10 +158,10 @@ final class GatewayBenchmark {
                 return super.createResponse(request);
             }
             if (list.offset() < 0) {
-                return new Response.EventPage(List.of(), EVENT_PAGES_PER_SHARD);
+                return Response.EventPage.createEmpty((long) EVENT_PAGES_PER_SHARD * EVENT_PAGE.size());
             }
-            TRANSFER_COUNT.add(EVENT_PAGE.size());
-            return new Response.EventPage(EVENT_PAGE, list.offset() + 1);
+            TRANSFER_COUNT.add(list.limit());
+            return createFullPage(EVENT_PAGE.subList(0, list.limit()), list.offset());
         }
     }
 }

@@ -87,12 +87,12 @@ class MemoryLimitTest extends GatewayTestBase {
     void delaysEventPagesUntilTheyFit() throws Exception {
         backend.events.forEach(history -> history.add(FakeBackend.createCompletedTransfer("key")));
         MemoryBudget.Reservation otherWork = memoryBudget.createReservation(PAYER_PARTICIPANT_ID);
-        otherWork.forceReserve(3_700 << 10);
+        otherWork.forceReserve(4_020 << 10);
         DuplexClient events = openStream(false, FakeBackend.PAYER_TOKEN, HttpMethod.GET, "/v1/events?follow=false");
         assertThat(events.readLine().has("cursor")).isTrue();
         assertThat(backend.requests).noneMatch(request -> request instanceof ListEvents list && list.limit() > 1);
 
-        otherWork.releaseBytes(3_700 << 10);
+        otherWork.releaseBytes(4_020 << 10);
 
         assertThat(events.countRemainingLines("completed")).isEqualTo(FakeBackend.SHARD_COUNT);
     }

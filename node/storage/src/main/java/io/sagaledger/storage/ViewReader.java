@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the history and key index as they were when a read was submitted. Used by one task. */
@@ -136,23 +137,21 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public @Nullable Scan scanRecords(long offset, int limit, int extraRowType) {
+    public long scanRecords(long offset, long endOffset, Predicate<ScannedRecord> visitor) {
         if (offset >= history.endOffset()) {
-            return new Scan(List.of(), offset);
+            return offset;
         }
         if (offset == 0) {
             cursor.seekToPage(Pages.getPage(firstUnexpiredOffset));
         } else if (!cursor.seekTo(offset)) {
-            return null;
+            return DROPPED;
         }
         lowestScannedOffset = Math.min(lowestScannedOffset, cursor.getNextFrameOffset());
-        List<HistoryRecord> records = new ArrayList<>();
-        while (records.size() < limit && cursor.moveToNext()) {
-            if (cursor.isIndexed() || (extraRowType != HistoryRecord.NO_ROW && cursor.getRowType() == extraRowType)) {
-                records.add(cursor.readRecord());
-            }
+        boolean continues = true;
+        while (continues && cursor.getNextOffset() < endOffset && cursor.moveToNext()) {
+            continues = visitor.test(cursor);
         }
-        return new Scan(records, cursor.getNextOffset());
+        return cursor.getNextOffset();
     }
 
     @Override

@@ -79,6 +79,28 @@ class RowHistoryTest {
     }
 
     @Test
+    void readsEachColumnOfAScannedRowAlone() {
+        List<long[]> rows = new ArrayList<>();
+        for (int index = 0; index < 2000; index++) {
+            long random = cluster.random.nextLong();
+            // Zero, constant and random columns, one with outliers, and columns that can refer to earlier ones.
+            rows.add(new long[] {0, 7, random, random + 5, index % 97 == 0 ? random : index % 4, random + 9, index});
+            replica.node.store.appendRow(1 + index % 3, rows.getLast(), rows.getLast().length);
+        }
+        cluster.drainEvents();
+
+        List<long[]> scannedRows = new ArrayList<>();
+        replica.readHistory(reader -> reader.scanRecords(
+                0,
+                Long.MAX_VALUE,
+                record -> scannedRows.add(LongStream.range(0, 7)
+                        .map(column -> record.readColumn((int) column))
+                        .toArray())));
+
+        assertThat(scannedRows).containsExactlyElementsOf(rows);
+    }
+
+    @Test
     void keepsCursorsAndTheirChecksumsValidWhenBlocksAreStored() {
         List<Long> cursors = new ArrayList<>();
         List<Integer> checksums = new ArrayList<>();

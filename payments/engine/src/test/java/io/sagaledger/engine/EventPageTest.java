@@ -6,16 +6,21 @@ import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.history.EventQuery;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,6 +79,109 @@ class EventPageTest {
     }
 
     @Test
+    void decodesOnlyTheRowsOfTheCallerOrOfTheSubscribers() {
+        Principal first = cluster.createParticipant("first", null);
+        Principal second = cluster.createParticipant("second", null);
+        long firstAccount = TestCluster.findAccountId(1, PAYEE + 1);
+        long secondAccount = TestCluster.findAccountId(1, firstAccount + 1);
+        cluster.createAccount(firstAccount, "first", 0);
+        cluster.createAccount(secondAccount, "second", 0);
+        cluster.runSaga(createRequest("other", PAYEE, 1, false));
+        Response.Transfer toFirst = cluster.runSaga(createRequest("first", firstAccount, 1, false));
+        Response.Transfer toSecond = cluster.runSaga(createRequest("second", secondAccount, 1, false));
+        cluster.runSaga(createRequest("first hold", firstAccount, 1, true));
+        Response.Transfer secondHold = cluster.runSaga(createRequest("second hold", secondAccount, 1, true));
+        BitSet outcomeIds = new BitSet();
+        outcomeIds.set(first.participantId());
+        outcomeIds.set(second.participantId());
+        BitSet holdIds = new BitSet();
+        holdIds.set(second.participantId());
+        var sharedRead = ListEvents.createSharedRead(0, 0, 256, true, EventSubscribers.of(outcomeIds, holdIds));
+        int earlierCount = cluster.getOwner(0).history.getDecodedRecordCount();
+
+        assertThat(((Response.EventPage) cluster.submitRequest(sharedRead)).transfers())
+                .containsExactly(toFirst, toSecond, secondHold);
+        // Only the operator may name subscribers.
+        assertThat(((Response.EventPage) cluster.submitRequest(first, sharedRead)).transfers())
+                .containsExactly(toFirst);
+        assertThat(cluster.getOwner(0).history.getDecodedRecordCount() - earlierCount)
+                .isEqualTo(4);
+    }
+
+    @Test
+    void resumesAtTheOffsetOfEachEvent() {
+        for (int index = 0; index < 4; index++) {
+            cluster.runSaga(createRequest("key-" + index, PAYEE, 1, index % 2 == 0));
+        }
+        var page = (Response.EventPage) cluster.submitRequest(new ListEvents(0, 0, 256, true, true));
+
+        assertThat(page.offsets()).hasSize(4);
+        for (int index = 0; index < 4; index++) {
+            assertThat(listEventsFrom(page.offsets().get(index)))
+                    .isEqualTo(page.transfers().subList(index, 4));
+        }
+    }
+
+    @Test
+    void publishesNothingBeyondThePublishedOffset() {
+        Response.Transfer published = cluster.runSaga(createRequest("published", PAYEE, 1, false));
+        TestReplica owner = cluster.getOwner(0);
+        long publishedOffset = owner.history.getNextOffset();
+        cluster.runSaga(createRequest("later", PAYEE, 1, false));
+        cluster.advanceTime(1_000);
+
+        for (ListEvents read : List.of(
+                new ListEvents(0, 0, 256, true),
+                ListEvents.createEndQuery(0),
+                ListEvents.createTimeQuery(0, cluster.getTimeMillis()))) {
+            var page = (Response.EventPage)
+                    owner.resolveResult(EventQuery.readPage(read, Principal.OPERATOR, publishedOffset, _ -> null))
+                            .join();
+
+            assertThat(page.nextOffset()).isEqualTo(publishedOffset);
+            assertThat(page.hasMore()).isFalse();
+            assertThat(page.transfers()).isSubsetOf(published);
+        }
+    }
+
+    @Test
+    void sharedReadDoesNotQueueBehindTheOperatorsOtherReads() {
+        var read = ListEvents.createSharedRead(0, 0, 256, false, EventSubscribers.ofParticipant(1, false));
+
+        assertThat(EventQuery.readPage(read, Principal.OPERATOR, 100, _ -> null))
+                .isInstanceOf(ApplyResult.Deferred.class);
+    }
+
+    @Test
+    void startsAtATimeUnlessItsEventsMayBeDeleted() {
+        long firstMillis = cluster.getTimeMillis();
+        Response.Transfer earlier = cluster.runSaga(createRequest("earlier", PAYEE, 1, false));
+        // The entry of this hold precedes the time, and its notice follows it.
+        var holding = (Response.Transfer) cluster.submitRequest(createRequest("hold", PAYEE, 1, true));
+        cluster.advanceTime(1_000);
+        long fromMillis = cluster.getTimeMillis();
+        cluster.deliverAllMessages();
+        Response.Transfer later = cluster.runSaga(createRequest("later", PAYEE, 1, false));
+        Response.Transfer held = cluster.getTransfer(holding.id());
+
+        assertThat(listEventsFrom(findOffset(firstMillis))).containsExactly(earlier, held, later);
+        assertThat(listEventsFrom(findOffset(fromMillis))).containsExactly(held, later);
+        assertThat(listEventsFrom(findOffset(fromMillis + 60_000))).isEmpty();
+
+        cluster.getOwner(0).history.dropAllRecords();
+        TestCluster.assertProblem(
+                cluster.submitRequest(ListEvents.createTimeQuery(0, fromMillis)), ErrorCode.CURSOR_EXPIRED);
+    }
+
+    private long findOffset(long fromMillis) {
+        return ((Response.EventPage) cluster.submitRequest(ListEvents.createTimeQuery(0, fromMillis))).nextOffset();
+    }
+
+    private List<Response.Transfer> listEventsFrom(long offset) {
+        return ((Response.EventPage) cluster.submitRequest(new ListEvents(0, offset, 256, true, true))).transfers();
+    }
+
+    @Test
     void endsAPageAtItsMetadataLimitWithoutAGap() {
         var attributes = TransferAttributes.of(Metadata.of(Map.of("k", "\u0001".repeat(2_047))), false);
         List<Response.Transfer> expected = new ArrayList<>();
@@ -87,15 +195,15 @@ class EventPageTest {
         assertThat(readAllEvents(256, false)).isEqualTo(expected);
     }
 
-    /** Reads up to the first page that is not full. */
+    /** Reads up to the first page after which the history ends. */
     private List<Response.Transfer> readAllEvents(int limit, boolean includesHolds) {
         List<Response.Transfer> events = new ArrayList<>();
-        var page = new Response.EventPage(List.of(), 0);
+        var page = Response.EventPage.createEmpty(0);
         do {
             page = (Response.EventPage)
                     cluster.submitRequest(new ListEvents(0, page.nextOffset(), limit, true, includesHolds));
             events.addAll(page.transfers());
-        } while (page.isFull(limit));
+        } while (page.hasMore());
         return events;
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A history in memory. */
 final class MemoryHistory implements HistoryWriter, HistoryReader {
@@ -32,6 +33,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     private final TreeMap<Long, Stored> records = new TreeMap<>();
     private final Map<Long, List<Long>> offsetsByKeyHash = new HashMap<>();
     private long firstOffset = 1;
+    private int decodedRecordCount;
     private long nextOffset = 1;
 
     /** The reads by offset and by key hash, and the starts of visits. */
@@ -97,21 +99,59 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public Scan scanRecords(long offset, int limit, int extraRowType) {
+    public long scanRecords(long offset, long endOffset, Predicate<ScannedRecord> visitor) {
         if (offset != 0 && offset < nextOffset && readRecord(offset) == null) {
-            return null;
+            return DROPPED;
         }
-        List<HistoryRecord> found = new ArrayList<>();
         long position = Math.max(offset, firstOffset);
-        while (position < nextOffset && found.size() < limit) {
+        boolean continues = true;
+        while (continues && position < Math.min(nextOffset, endOffset)) {
             Stored stored = records.get(position);
-            if (stored.keyHash() != null
-                    || (extraRowType != HistoryRecord.NO_ROW && stored.rowType() == extraRowType)) {
-                found.add(stored.toRecord());
-            }
+            continues = visitor.test(new CurrentRecord(position, stored));
             position += stored.getLength();
         }
-        return new Scan(found, position);
+        return position;
+    }
+
+    /** Returns how many records scans have read completely. */
+    int getDecodedRecordCount() {
+        return decodedRecordCount;
+    }
+
+    private final class CurrentRecord implements ScannedRecord {
+        private final long offset;
+        private final Stored stored;
+
+        CurrentRecord(long offset, Stored stored) {
+            this.offset = offset;
+            this.stored = stored;
+        }
+
+        @Override
+        public long getOffset() {
+            return offset;
+        }
+
+        @Override
+        public boolean isIndexed() {
+            return stored.keyHash() != null;
+        }
+
+        @Override
+        public int getRowType() {
+            return stored.rowType();
+        }
+
+        @Override
+        public long readColumn(int column) {
+            return stored.row()[column];
+        }
+
+        @Override
+        public HistoryRecord readRecord() {
+            decodedRecordCount++;
+            return stored.toRecord();
+        }
     }
 
     @Override

@@ -224,22 +224,27 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
-    /** {@code checksum} is {@link HistoryReader#computeChecksumBefore} of {@code nextOffset}. */
-    record EventPage(List<Transfer> transfers, long nextOffset, int checksum) implements Response {
-        /** A page ends with the transfer whose metadata brings it to this many bytes of JSON. */
-        public static final int MAX_METADATA_BYTES = 128 << 10;
+    /**
+     * One page of a shard's events.
+     *
+     * @param offsets the history offset of each transfer
+     * @param checksum {@link HistoryReader#computeChecksumBefore} of {@code nextOffset}
+     * @param hasMore whether the history continues at {@code nextOffset}
+     * @param scannedCount the records that the shard visited, including those that it did not select
+     */
+    record EventPage(
+            List<Transfer> transfers,
+            List<Long> offsets,
+            long nextOffset,
+            int checksum,
+            boolean hasMore,
+            int scannedCount)
+            implements Response {
+        /** A page ends with the transfer that brings the JSON of its metadata to this many bytes times its limit. */
+        public static final int METADATA_BYTES_PER_TRANSFER = 512;
 
-        public EventPage(List<Transfer> transfers, long nextOffset) {
-            this(transfers, nextOffset, HistoryReader.UNKNOWN_CHECKSUM);
-        }
-
-        /** Returns whether the page ends because of its size, so that more transfers may follow at once. */
-        public boolean isFull(int limit) {
-            return transfers.size() == limit
-                    || transfers.stream()
-                                    .mapToInt(transfer -> transfer.metadata().estimateJsonBytes())
-                                    .sum()
-                            >= MAX_METADATA_BYTES;
+        public static EventPage createEmpty(long nextOffset) {
+            return new EventPage(List.of(), List.of(), nextOffset, HistoryReader.UNKNOWN_CHECKSUM, false, 0);
         }
 
         @Override

@@ -103,8 +103,11 @@ public final class ResponseCodec {
             case Response.ExportPage value -> value.writeFields(writer);
             case Response.EventPage value -> {
                 writer.writeList(value.transfers(), ResponseCodec::writeTransfer);
+                writer.writeList(value.offsets(), (offset, output) -> output.writeVarLong(offset));
                 writer.writeVarLong(value.nextOffset());
                 writer.writeInt(value.checksum());
+                writer.writeBoolean(value.hasMore());
+                writer.writeVarLong(value.scannedCount());
             }
             case Response.CurrentSettings value -> value.settings().writeTo(writer);
             case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
@@ -220,7 +223,12 @@ public final class ResponseCodec {
             case EXPORT_PAGE -> Response.ExportPage.readFields(reader);
             case EVENT_PAGE ->
                 new Response.EventPage(
-                        reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
+                        reader.readList(ResponseCodec::readTransfer),
+                        reader.readList(ByteReader::readVarLong),
+                        reader.readVarLong(),
+                        reader.readInt(),
+                        reader.readBoolean(),
+                        reader.readVarInt());
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case ACCOUNT_PAGE ->

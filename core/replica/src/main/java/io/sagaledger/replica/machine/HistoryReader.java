@@ -1,13 +1,32 @@
 package io.sagaledger.replica.machine;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a shard's history, for use off the apply thread. */
 public interface HistoryReader {
     int UNKNOWN_CHECKSUM = 0;
+
+    /** The result of {@link #scanRecords} if retention has dropped its first record. */
+    long DROPPED = -1;
+
+    /** The current record of a scan. Only {@link #readRecord} decodes its whole row. */
+    interface ScannedRecord {
+        long getOffset();
+
+        boolean isIndexed();
+
+        int getRowType();
+
+        /** Returns element {@code column} of the record's row, which must have it. */
+        long readColumn(int column);
+
+        HistoryRecord readRecord();
+    }
 
     @FunctionalInterface
     interface RecordVisitor {
@@ -48,19 +67,26 @@ public interface HistoryReader {
                 .orElse(null);
     }
 
-    /**
-     * Returns up to {@code limit} indexed records from {@code offset}: none if it is at or past the end, and null if retention
-     * dropped it. Offset 0 starts at the oldest unexpired file. A scan delays the deletion of the files from its start on.
-     *
-     * @throws io.sagaledger.codec.MalformedDataException if no record starts there
-     */
+    /** Returns up to {@code limit} indexed records of {@link #scanRecords}, or null if retention dropped {@code offset}. */
     default @Nullable Scan scanIndexed(long offset, int limit) {
-        return scanRecords(offset, limit, HistoryRecord.NO_ROW);
+        List<HistoryRecord> records = new ArrayList<>();
+        long nextOffset = scanRecords(offset, limit == 0 ? 0 : Long.MAX_VALUE, record -> {
+            if (record.isIndexed()) {
+                records.add(record.readRecord());
+            }
+            return records.size() < limit;
+        });
+        return nextOffset == DROPPED ? null : new Scan(records, nextOffset);
     }
 
-    /** Like {@link #scanIndexed}, and also returns the rows of {@code extraRowType} unless that is {@link HistoryRecord#NO_ROW}. */
-    @Nullable
-    Scan scanRecords(long offset, int limit, int extraRowType);
+    /**
+     * Passes the records from {@code offset} to before {@code endOffset} to {@code visitor}, until it returns false. Returns the offset
+     * after the last one, or {@link #DROPPED}. Offset 0 starts at the oldest unexpired file. A scan delays the deletion of the files
+     * from its start on. The visitor must not read with this reader.
+     *
+     * @throws io.sagaledger.codec.MalformedDataException if no record starts at an {@code offset} before the end of the history
+     */
+    long scanRecords(long offset, long endOffset, Predicate<ScannedRecord> visitor);
 
     /**
      * Returns a checksum of the last records before the record boundary {@code offset}, or {@link #UNKNOWN_CHECKSUM} if they are

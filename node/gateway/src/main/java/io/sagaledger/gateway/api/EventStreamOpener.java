@@ -5,13 +5,13 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,44 +22,70 @@ import org.jspecify.annotations.Nullable;
 final class EventStreamOpener {
     private static final String CURSOR_NOW = "now";
 
+    private static final long QUERY_MASK =
+            Field.toMask(Field.CURSOR, Field.FROM, Field.FOLLOW, Field.INCLUDE, Field.PARTITION, Field.PARTITION_COUNT);
+
     private final LoopContext context;
+    private final EventRouter router;
     private final ApiRequest request;
     private final ParticipantQueue queue;
+    private final EventSubscription subscription;
     private final boolean follow;
-    private final boolean includesHolds;
     private final boolean startsAtEnd;
+
+    /** 0 without a start time. */
+    private final long fromMillis;
+
     private final @Nullable EventCursor resumedCursor;
-    private final long[] startOffsets;
-    private final int[] startChecksums;
-    private final long[] endOffsets;
+
+    /** The checksums of a cursor span all of its shards, even if the stream selects only some. */
+    private final int[] probedShards;
+
+    private final EventPositions start;
+    private final EventPositions end;
     private int pendingProbeCount;
     private @Nullable ApiException failure;
 
-    private EventStreamOpener(LoopContext context, ApiRequest request) {
+    private EventStreamOpener(EventRouter router, ApiRequest request) {
+        this.context = router.getContext();
+        this.router = router;
+        this.request = request;
         Fields fields = context.clearFields();
-        fields.putQuery(request.query(), Field.toMask(Field.CURSOR, Field.FOLLOW, Field.INCLUDE));
+        fields.putQuery(request.query(), QUERY_MASK);
         String cursor = fields.hasValue(Field.CURSOR) ? fields.getString(Field.CURSOR) : null;
         int shardCount = context.gateway().config().shardCount();
-        this.context = context;
-        this.request = request;
         this.queue = context.gateway().queues().getQueue(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
-        this.includesHolds = fields.hasValue(Field.INCLUDE);
+        boolean includesHolds = fields.hasValue(Field.INCLUDE);
         if (includesHolds && !fields.getString(Field.INCLUDE).equals("holds")) {
             throw Fields.createViolation(Field.INCLUDE, "must be holds");
         }
+        if (cursor != null && fields.hasValue(Field.FROM)) {
+            throw Fields.createViolation(Field.FROM, "cannot be combined with cursor");
+        }
+        this.fromMillis = fields.hasValue(Field.FROM)
+                ? Math.max(1, TimeRange.parseFields(fields).fromMillis())
+                : 0;
+        EventPartition partition = EventPartition.parseFields(fields);
+        this.subscription = new EventSubscription(request.credential().principal(), includesHolds, partition);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
         this.resumedCursor = cursor == null || startsAtEnd
                 ? null
                 : EventCursor.decodeCursor(
                         cursor, shardCount, context.gateway().config().historyOrigin());
-        this.startOffsets = resumedCursor == null ? new long[shardCount] : resumedCursor.offsets();
-        this.startChecksums = new int[shardCount];
-        this.endOffsets = new long[shardCount];
+        EventPartition probed = resumedCursor == null ? partition : resumedCursor.partition();
+        if (!probed.containsPartition(partition)) {
+            throw Fields.createViolation(
+                    Field.CURSOR,
+                    "covers only partition=%d of partition_count=%d".formatted(probed.index(), probed.count()));
+        }
+        this.probedShards = probed.listShards(shardCount);
+        this.start = EventPositions.createZeros(shardCount);
+        this.end = EventPositions.createZeros(shardCount);
     }
 
-    static void openStream(LoopContext context, ApiRequest request) {
-        new EventStreamOpener(context, request).sendProbes();
+    static void openStream(EventRouter router, ApiRequest request) {
+        new EventStreamOpener(router, request).sendProbes();
     }
 
     private void sendProbes() {
@@ -79,24 +105,27 @@ final class EventStreamOpener {
                 }
             });
         }
-        IntStream.range(0, endOffsets.length).forEach(shard -> {
+        for (int shard : probedShards) {
             sendProbe(ListEvents.createEndQuery(shard), response -> {
-                endOffsets[shard] = ((Response.EventPage) response).nextOffset();
+                recordPosition(end, shard, response);
                 if (startsAtEnd) {
-                    recordStart(shard, (Response.EventPage) response);
+                    recordPosition(start, shard, response);
                 }
             });
             if (!startsAtEnd) {
+                start.offsets()[shard] = resumedCursor == null ? 0 : resumedCursor.getOffset(shard);
                 sendProbe(
-                        EventStream.createPositionQuery(shard, startOffsets[shard], true),
-                        response -> recordStart(shard, (Response.EventPage) response));
+                        fromMillis > 0
+                                ? ListEvents.createTimeQuery(shard, fromMillis)
+                                : new ListEvents(shard, start.offsets()[shard], 0, true),
+                        response -> recordPosition(start, shard, response));
             }
-        });
+        }
     }
 
-    private void recordStart(int shard, Response.EventPage page) {
-        startOffsets[shard] = Math.max(startOffsets[shard], page.nextOffset());
-        startChecksums[shard] = page.checksum();
+    private static void recordPosition(EventPositions positions, int shard, Response response) {
+        var page = (Response.EventPage) response;
+        positions.setPosition(shard, Math.max(positions.offsets()[shard], page.nextOffset()), page.checksum());
     }
 
     private void sendProbe(Request probe, Consumer<Response> onSuccess) {
@@ -124,11 +153,7 @@ final class EventStreamOpener {
             queue.releaseEventStream();
             return;
         }
-        if (follow) {
-            Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
-        }
-        new EventStream(context, request, queue, startOffsets, startChecksums, endOffsets, includesHolds)
-                .startStreaming();
+        new EventStream(router, request, queue, subscription, follow).startStreaming(start, end);
     }
 
     private @Nullable ApiException findRefusal() {
@@ -138,10 +163,10 @@ final class EventStreamOpener {
         if (failure != null || resumedCursor == null) {
             return failure;
         }
-        if (IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
+        if (Arrays.stream(probedShards).anyMatch(shard -> start.offsets()[shard] > end.offsets()[shard])) {
             return Fields.createViolation(Field.CURSOR, "is ahead of the history");
         }
-        return resumedCursor.hasDivergedFrom(startChecksums)
+        return resumedCursor.hasDivergedFrom(start)
                 ? Fields.createViolation(
                         Field.CURSOR, "covers writes that a forced recovery lost; use an earlier cursor or none")
                 : null;

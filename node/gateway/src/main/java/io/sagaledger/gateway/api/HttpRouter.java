@@ -34,7 +34,11 @@ public final class HttpRouter implements RequestHandler {
     private final List<Route> routes = new ArrayList<>();
 
     public HttpRouter(
-            GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue, List<ExtraRoute> extraRoutes) {
+            GatewayContext gateway,
+            EventExecutor eventLoop,
+            FlushQueue flushQueue,
+            List<ExtraRoute> extraRoutes,
+            EventFeed eventFeed) {
         context = LoopContext.create(gateway, eventLoop, flushQueue);
         responder = context.responder();
         for (Operation operation : Operation.ALL) {
@@ -51,8 +55,9 @@ public final class HttpRouter implements RequestHandler {
                 Access.AUTHENTICATED,
                 false,
                 request -> BatchOpener.openBatch(context, request)));
+        EventRouter events = new EventRouter(context, eventFeed);
         routes.add(Route.of(
-                "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(context, request)));
+                "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(events, request)));
         routes.add(Route.of(
                 "GET", "/v1/messages", Access.AUTHENTICATED, request -> MessageStream.openStream(context, request)));
         routes.add(Route.of(

@@ -21,6 +21,9 @@ public final class BackendClient implements RequestSubmitter {
     /** Estimates the time that a read thread spends on one record of a scan. */
     private static final long SCAN_NANOS_PER_RECORD = 100;
 
+    /** The same for a scan that decodes only the participant columns. */
+    private static final long COLUMN_SCAN_NANOS_PER_RECORD = 20;
+
     private final RequestChannel channel;
     private final ParticipantQueues queues;
     private final FlushQueue.Flush channelFlush;
@@ -59,6 +62,12 @@ public final class BackendClient implements RequestSubmitter {
         }
     }
 
+    /** Submits a request of the node itself, for which no participant is charged. */
+    public void submitNodeRequest(Request request, Consumer<Response> callback) {
+        channel.submitRequest(Principal.OPERATOR, request, callback);
+        channelFlush.scheduleFlush();
+    }
+
     private void submitNow(Principal principal, Request request, Consumer<Response> callback) {
         channel.submitRequest(
                 principal, request, request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback));
@@ -77,9 +86,12 @@ public final class BackendClient implements RequestSubmitter {
             // Elapsed time would also charge the wait for a core.
             long startNanos = THREADS.getCurrentThreadCpuTime();
             callback.accept(response);
-            // A filter that matches nothing must not let an export occupy the read threads.
-            long scanNanos =
-                    response instanceof Response.ExportPage page ? SCAN_NANOS_PER_RECORD * page.scannedCount() : 0;
+            // A filter that matches nothing must not let an export or a replay occupy the read threads.
+            long scanNanos = switch (response) {
+                case Response.ExportPage page -> SCAN_NANOS_PER_RECORD * page.scannedCount();
+                case Response.EventPage page -> COLUMN_SCAN_NANOS_PER_RECORD * page.scannedCount();
+                default -> 0;
+            };
             queue.chargePage(recordCount, Math.max(scanNanos, THREADS.getCurrentThreadCpuTime() - startNanos));
         };
     }
@@ -93,7 +105,7 @@ public final class BackendClient implements RequestSubmitter {
                         + page.transfers().size()
                         + page.entries().size()
                         + page.balances().size();
-            case Response.EventPage page -> page.transfers().size();
+            case Response.EventPage page -> Math.max(page.transfers().size(), Math.min(1, page.scannedCount()));
             case Response.HoldPage page -> page.holds().size();
             case Response.AuditRecords page -> page.records().size();
             case Response.AccountPage page -> page.accounts().size();

@@ -24,11 +24,16 @@ public final class ParticipantQueue {
     /** A write takes about 40 us on all replicas together. */
     private static final int CPU_NANOS_PER_COST = 40;
 
-    /** A participant's replays, and its unusable batch lines, each take at most this part of one event loop, on which the others' requests wait. */
+    /** A participant's replays, its new events, and its unusable batch lines, each take at most this part of one event loop, on which the others' requests wait. */
     private static final double MAX_LOOP_UTILIZATION = 0.3;
 
     /** Lets a batch have about 300 invalid lines in a row without a pause. */
     private static final long UNUSABLE_LINE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Covers the events that accumulate during a change of a shard's owner. */
+    private static final long FEED_EVENT_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int ENCODING_NANOS_PER_BYTE = 2;
 
     /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -78,6 +83,7 @@ public final class ParticipantQueue {
     private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong pageCpuNanos = new AtomicLong();
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong feedEventsEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong unusableLinesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong settingsChangesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
@@ -193,6 +199,17 @@ public final class ParticipantQueue {
     /** Returns how long a replay must wait before it reads its next page. The replays of a participant take turns. */
     public long reserveReplayPage() {
         return reserveLoopTime(replayEndNanos, pageCpuNanos.get());
+    }
+
+    /** Charges the encoding of events that the node has read for all streams, unless the participant's streams have used up their time. */
+    public boolean tryChargeFeedEvents(int eventCount, long byteCount) {
+        if (feedEventsEndNanos.get() > node.getNanoTime() + FEED_EVENT_BURST_NANOS) {
+            return false;
+        }
+        long cpuNanos = ENCODING_NANOS_PER_BYTE * byteCount;
+        reserveLoopTime(feedEventsEndNanos, cpuNanos);
+        addCost((long) RECORD_COST * eventCount + cpuNanos / CPU_NANOS_PER_COST);
+        return true;
     }
 
     /** Charges a blank or invalid batch line that took {@code cpuNanos}. Returns how long its batch must pause, or 0. */

@@ -11,4 +11,9 @@ public interface BlockRecords {
     int getRowType(int index);
 
     HistoryRecord readRecord(int index);
+
+    /** Returns element {@code column} of the row of record {@code index}. */
+    default long readColumn(int index, int column) {
+        return readRecord(index).row()[column];
+    }
 }

@@ -43,6 +43,11 @@ public final class OpenBlock {
             return Shapes.createRecord(getShape(index), values, getValueStart(index), contents, getContentStart(index));
         }
 
+        @Override
+        public long readColumn(int index, int column) {
+            return values[getValueStart(index) + Shapes.FIRST_ROW_COLUMN + column];
+        }
+
         long getShape(int index) {
             return values[getValueStart(index) - 1];
         }

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ColumnCodec;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.HistoryRecord;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one shape in a {@link StoredBlock}. A point read decodes one row, and a scan soon decodes all. */
@@ -23,6 +24,9 @@ final class Section {
 
     /** The columns of all rows, one row after the other. */
     private long @Nullable [] allValues;
+
+    /** The columns that {@link #readValue} has decoded. */
+    private long @Nullable [][] columns;
 
     /** Where the content of each row starts in {@code bytes}. Null if no row has content, or before the first read. */
     private int @Nullable [] contentStarts;
@@ -56,19 +60,60 @@ final class Section {
         return Shapes.isIndexed(shape);
     }
 
-    HistoryRecord readRecord(int row) {
+    /** Returns one value, and decodes no other column than the one that has it. */
+    long readValue(int row, int column) {
+        byte[] sectionBytes = loadBytes(row);
+        if (columns == null) {
+            columns = new long[Shapes.getColumnCount(shape)][];
+        }
+        if (columns[column] == null) {
+            columns[column] = decodeColumn(sectionBytes, column);
+        }
+        return columns[column][row];
+    }
+
+    private long[] decodeColumn(byte[] sectionBytes, int column) {
+        ByteReader reader = new ByteReader(sectionBytes);
+        for (long mask = (storedMask | referenceMask) & ((1L << column) - 1); mask != 0; mask &= mask - 1) {
+            if ((referenceMask & Long.lowestOneBit(mask)) != 0) {
+                reader.readByte();
+                reader.readSignedVarLong();
+            } else {
+                ColumnCodec.readValue(reader, rowCount, 0);
+            }
+        }
+        if ((referenceMask & (1L << column)) != 0) {
+            long[] values = decodeColumn(sectionBytes, readSourceColumn(reader, column));
+            long difference = reader.readSignedVarLong();
+            Arrays.setAll(values, row -> values[row] + difference);
+            return values;
+        }
+        long[] values = new long[rowCount];
+        if ((storedMask & (1L << column)) != 0) {
+            ColumnCodec.readColumn(reader, values, 0, 1, rowCount);
+        }
+        return values;
+    }
+
+    private byte[] loadBytes(int row) {
         if (row >= rowCount) {
             throw new MalformedDataException("row=%d exceeds rowCount=%d".formatted(row, rowCount));
         }
         if (bytes == null) {
             bytes = source.copyBytes(start, length);
         }
+        return bytes;
+    }
+
+    HistoryRecord readRecord(int row) {
+        byte[] sectionBytes = loadBytes(row);
         if (allValues == null && ++readCount > MAX_POINT_READ_COUNT) {
-            allValues = decodeRows(bytes, 0, rowCount);
+            allValues = decodeRows(sectionBytes, 0, rowCount);
         }
-        long[] values = allValues != null ? allValues : decodeRows(bytes, row, 1);
+        long[] values = allValues != null ? allValues : decodeRows(sectionBytes, row, 1);
         int valueStart = allValues != null ? row * Shapes.getColumnCount(shape) : 0;
-        return Shapes.createRecord(shape, values, valueStart, bytes, contentStarts == null ? 0 : contentStarts[row]);
+        return Shapes.createRecord(
+                shape, values, valueStart, sectionBytes, contentStarts == null ? 0 : contentStarts[row]);
     }
 
     /** Decodes either one row or all. */
@@ -92,12 +137,17 @@ final class Section {
         return values;
     }
 
-    private static void copyColumn(ByteReader reader, long[] values, int column, int stride) {
+    private static int readSourceColumn(ByteReader reader, int column) {
         int sourceColumn = reader.readByte();
-        long difference = reader.readSignedVarLong();
         if (sourceColumn >= column) {
             throw new MalformedDataException("column=%d refers to sourceColumn=%d".formatted(column, sourceColumn));
         }
+        return sourceColumn;
+    }
+
+    private static void copyColumn(ByteReader reader, long[] values, int column, int stride) {
+        int sourceColumn = readSourceColumn(reader, column);
+        long difference = reader.readSignedVarLong();
         for (int rowStart = 0; rowStart < values.length; rowStart += stride) {
             values[rowStart + column] = values[rowStart + sourceColumn] + difference;
         }

@@ -22,6 +22,12 @@ public final class StoredBlock implements BlockRecords {
     private final byte[] directoryBytes;
     private final int indexWordsStart;
 
+    /** The record that was read last, and its position in the sections. */
+    private int locatedIndex = -1;
+
+    private int locatedShapeIndex;
+    private int locatedRow;
+
     public StoredBlock(Source source, int blockBytes) {
         ByteReader prefix = new ByteReader(source.copyBytes(0, Math.min(blockBytes, MAX_DIRECTORY_LENGTH_BYTES)));
         int directoryLength = prefix.readVarInt();
@@ -60,13 +66,27 @@ public final class StoredBlock implements BlockRecords {
 
     @Override
     public HistoryRecord readRecord(int index) {
-        int shapeIndex = getShapeIndex(index);
-        int lastGroup = index / Long.SIZE;
-        int row = Long.bitCount(findRecords(lastGroup, shapeIndex) & ((1L << index) - 1));
-        for (int group = 0; group < lastGroup; group++) {
-            row += Long.bitCount(findRecords(group, shapeIndex));
+        locateRecord(index);
+        return sections[locatedShapeIndex].readRecord(locatedRow);
+    }
+
+    @Override
+    public long readColumn(int index, int column) {
+        locateRecord(index);
+        return sections[locatedShapeIndex].readValue(locatedRow, Shapes.FIRST_ROW_COLUMN + column);
+    }
+
+    private void locateRecord(int index) {
+        if (index == locatedIndex) {
+            return;
         }
-        return sections[shapeIndex].readRecord(row);
+        locatedShapeIndex = getShapeIndex(index);
+        int lastGroup = index / Long.SIZE;
+        locatedRow = Long.bitCount(findRecords(lastGroup, locatedShapeIndex) & ((1L << index) - 1));
+        for (int group = 0; group < lastGroup; group++) {
+            locatedRow += Long.bitCount(findRecords(group, locatedShapeIndex));
+        }
+        locatedIndex = index;
     }
 
     private int getShapeIndex(int index) {

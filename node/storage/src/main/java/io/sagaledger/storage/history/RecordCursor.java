@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the records of a view. Record {@code n} of a frame has the frame's offset plus {@code n}, and the open block is the last
  * frame. Any method may throw {@link DamagedPageException}.
  */
-public final class RecordCursor {
+public final class RecordCursor implements HistoryReader.ScannedRecord {
     /** Each includes the log time of at least one record. Issued event cursors depend on these values. */
     private static final int CHECKSUM_WINDOW_BYTES = 256;
 
@@ -98,6 +98,7 @@ public final class RecordCursor {
         return true;
     }
 
+    @Override
     public long getOffset() {
         return frame.offset() + recordIndex;
     }
@@ -111,14 +112,22 @@ public final class RecordCursor {
         return frame.containsOffset(nextOffset) ? frame.offset() : nextOffset;
     }
 
+    @Override
     public boolean isIndexed() {
         return frame.records().isIndexed(recordIndex);
     }
 
+    @Override
     public int getRowType() {
         return frame.records().getRowType(recordIndex);
     }
 
+    @Override
+    public long readColumn(int column) {
+        return frame.records().readColumn(recordIndex, column);
+    }
+
+    @Override
     public HistoryRecord readRecord() {
         HistoryRecord stored = frame.records().readRecord(recordIndex);
         if (!stored.indexed() || !stored.hasRow()) {

@@ -124,19 +124,12 @@ final class TransferQueries {
     }
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
-        long endOffset = history.getNextOffset();
-        if (request.offset() == ListEvents.END_OF_HISTORY) {
-            return listEvents(caller, new ListEvents(request.shard(), endOffset, 0, request.confirmed()));
-        }
-        // A cursor from a replica that is further ahead must not move backwards, and a poll at the end needs no
-        // checksum.
-        if (request.offset() > endOffset || (request.offset() == endOffset && request.limit() > 0)) {
-            return new ApplyResult.Ready(new Response.EventPage(List.of(), request.offset()));
-        }
-        if (request.offset() < 0) {
-            return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
-        }
-        return new EventQuery(request, caller.principal(), state.sagas::findById).readPage();
+        return EventQuery.readPage(request, caller.principal(), getPublishedOffset(), state.sagas::findById);
+    }
+
+    /** Returns the history offset up to which this replica reveals events, to every stream and for every position query. */
+    private long getPublishedOffset() {
+        return history.getNextOffset();
     }
 
     ApplyResult listHolds(Caller caller, ListHolds request) {

@@ -1,14 +1,17 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.Principal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,72 +21,139 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of events. It scans the history, and then completes each {@link HoldNotice} from the saga, or from the terminal record if
- * the saga has ended. Its stages run one after another, on a read thread and on the apply thread.
+ * Reads one page of events. It scans the history, decodes only the rows whose participant columns its subscribers select, and then
+ * completes each {@link HoldNotice} from the saga, or from the terminal record if the saga has ended. Its stages run one after another,
+ * on a read thread and on the apply thread.
  */
 public final class EventQuery {
-    /** Bounds the work of one page within a long run of records that are not listed. */
-    private static final int MAX_SCANS_PER_PAGE = 256;
+    /** Bounds the work of one page within a long run of records that are not selected. */
+    private static final int MAX_SCANNED_COUNT = 65_536;
 
-    /** An outcome or a notice, which a scan from {@code scanOffset} returns at {@code scanIndex}. */
+    /** An outcome or a notice. */
     private record Candidate(
-            @Nullable TransferRecord outcome, @Nullable HoldNotice notice, long scanOffset, int scanIndex) {}
+            long offset,
+            Response.@Nullable Transfer outcome,
+            @Nullable HoldNotice notice) {}
 
     private final ListEvents request;
-    private final Principal viewer;
+    private final EventSubscribers subscribers;
+    private final long endOffset;
+    private final long maxMetadataBytes;
     private final Function<TransferId, @Nullable TransferRecord> sagaFinder;
-    private final int extraRowType;
     private final List<Candidate> candidates = new ArrayList<>();
     private final Map<TransferId, Response.Transfer> openHoldsById = new HashMap<>();
     private long scanEndOffset;
+    private int scannedCount;
+    private long outcomeMetadataBytes;
 
-    /** {@code sagaFinder} is called only on the apply thread. */
-    public EventQuery(ListEvents request, Principal viewer, Function<TransferId, @Nullable TransferRecord> sagaFinder) {
+    private EventQuery(
+            ListEvents request,
+            EventSubscribers subscribers,
+            long endOffset,
+            Function<TransferId, @Nullable TransferRecord> sagaFinder) {
         this.request = request;
-        this.viewer = viewer;
+        this.subscribers = subscribers;
+        this.endOffset = endOffset;
         this.sagaFinder = sagaFinder;
-        extraRowType = request.includesHolds() ? HoldNotice.ROW_TYPE : HistoryRecord.NO_ROW;
+        maxMetadataBytes = (long) request.limit() * Response.EventPage.METADATA_BYTES_PER_TRANSFER;
     }
 
-    public ApplyResult readPage() {
-        return new ApplyResult.BulkRead(viewer.participantId(), new ApplyResult.Deferred(this::scanHistory));
+    /**
+     * Answers {@code request} as if the history ended at {@code publishedOffset}, which is a record boundary: no event or position
+     * beyond it leaves the replica. {@code sagaFinder} is called only on the apply thread.
+     */
+    public static ApplyResult readPage(
+            ListEvents request,
+            Principal caller,
+            long publishedOffset,
+            Function<TransferId, @Nullable TransferRecord> sagaFinder) {
+        if (request.offset() == ListEvents.END_OF_HISTORY) {
+            var positionQuery = new ListEvents(request.shard(), publishedOffset, 0, request.confirmed());
+            return readPage(positionQuery, caller, publishedOffset, sagaFinder);
+        }
+        // A cursor from a replica that is further ahead must not move backwards, and a poll at the end needs no
+        // checksum.
+        if (request.offset() > publishedOffset || (request.offset() == publishedOffset && request.limit() > 0)) {
+            return new ApplyResult.Ready(Response.EventPage.createEmpty(request.offset()));
+        }
+        if (request.offset() < 0) {
+            return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
+        }
+        if (request.subscribers() != null && caller.isOperator()) {
+            // All streams of a node wait for this read, so it must not queue behind the operator's exports.
+            return new EventQuery(request, request.subscribers(), publishedOffset, sagaFinder).deferScan();
+        }
+        var subscribers = EventSubscribers.ofParticipant(caller.participantId(), request.includesHolds());
+        return new ApplyResult.BulkRead(
+                caller.participantId(), new EventQuery(request, subscribers, publishedOffset, sagaFinder).deferScan());
+    }
+
+    private ApplyResult.Deferred deferScan() {
+        return new ApplyResult.Deferred(this::scanHistory);
     }
 
     private ApplyResult scanHistory(HistoryReader history) {
         // The store can repeat a task.
         candidates.clear();
-        scanEndOffset = request.offset();
-        try {
-            for (int scanCount = 0; scanCount < MAX_SCANS_PER_PAGE; scanCount++) {
-                int missingCount = request.limit() - candidates.size();
-                HistoryReader.Scan scan = history.scanRecords(scanEndOffset, missingCount, extraRowType);
-                if (scan == null) {
-                    return createExpiredResult();
-                }
-                addCandidates(scan);
-                if (candidates.size() == request.limit() || scan.records().size() < missingCount) {
-                    break;
-                }
+        scannedCount = 0;
+        outcomeMetadataBytes = 0;
+        long startOffset = request.offset();
+        if (request.fromMillis() > 0) {
+            if (!TimeSearch.isRetainedFrom(history, request.fromMillis())) {
+                return new ApplyResult.Ready(new Response.Problem(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "from=%s precedes the retained history".formatted(Instant.ofEpochMilli(request.fromMillis()))));
             }
+            startOffset = Math.min(endOffset, TimeSearch.findOffsetAfterEarlierRecords(history, request.fromMillis()));
+        }
+        try {
+            scanEndOffset = history.scanRecords(startOffset, request.limit() == 0 ? 0 : endOffset, record -> {
+                addIfSelected(record);
+                return ++scannedCount < MAX_SCANNED_COUNT
+                        && candidates.size() < request.limit()
+                        && outcomeMetadataBytes < maxMetadataBytes
+                        && !history.isReadBudgetExhausted();
+            });
         } catch (MalformedDataException _) {
             return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
+        }
+        if (scanEndOffset == HistoryReader.DROPPED) {
+            return createExpiredResult();
         }
         return candidates.stream().allMatch(candidate -> candidate.notice() == null)
                 ? buildPage(history)
                 : new ApplyResult.GenerationRead(_ -> findOpenHolds());
     }
 
-    private void addCandidates(HistoryReader.Scan scan) {
-        for (int index = 0; index < scan.records().size(); index++) {
-            HistoryRecord record = scan.records().get(index);
-            HoldNotice notice =
-                    record.rowType() == HoldNotice.ROW_TYPE ? HoldNotice.readRow(request.shard(), record.row()) : null;
-            if (notice == null ? TransferRecords.isTransfer(record) : notice.isVisibleTo(viewer)) {
-                TransferRecord outcome = notice == null ? TransferRecords.readTransfer(request.shard(), record) : null;
-                candidates.add(new Candidate(outcome, notice, scanEndOffset, index));
+    private void addIfSelected(HistoryReader.ScannedRecord record) {
+        int rowType = record.getRowType();
+        if (StoredTransferRow.isTransfer(rowType)) {
+            if (StoredTransferRow.isSelected(record, subscribers)) {
+                addOutcome(record.getOffset(), record.readRecord());
+            }
+        } else if (rowType == HoldNotice.ROW_TYPE) {
+            if (HoldNotice.isSelected(record, subscribers)) {
+                HoldNotice notice =
+                        HoldNotice.readRow(request.shard(), record.readRecord().row());
+                candidates.add(new Candidate(record.getOffset(), null, notice));
+            }
+        } else if (rowType == HistoryRecord.NO_ROW && record.isIndexed()) {
+            // The transfers of feature levels 1 and 2 have no columns.
+            HistoryRecord stored = record.readRecord();
+            if (TransferRecords.isTransfer(stored)) {
+                addOutcome(record.getOffset(), stored);
             }
         }
-        scanEndOffset = scan.nextOffset();
+    }
+
+    private void addOutcome(long offset, HistoryRecord record) {
+        Response.Transfer outcome =
+                TransferRecords.readTransfer(request.shard(), record).toResponse();
+        // The payee's column can be only a hint, which the response omits.
+        if (subscribers.selectsOutcome(outcome.payerParticipantId(), outcome.payeeParticipantId())) {
+            candidates.add(new Candidate(offset, outcome, null));
+            outcomeMetadataBytes += outcome.metadata().estimateJsonBytes();
+        }
     }
 
     private ApplyResult findOpenHolds() {
@@ -100,18 +170,13 @@ public final class EventQuery {
 
     private ApplyResult buildPage(HistoryReader history) {
         List<Response.Transfer> events = new ArrayList<>();
-        int metadataBytes = 0;
+        List<Long> offsets = new ArrayList<>();
+        long metadataBytes = 0;
         long nextOffset = scanEndOffset;
         for (Candidate candidate : candidates) {
-            if (metadataBytes >= Response.EventPage.MAX_METADATA_BYTES
+            if (metadataBytes >= maxMetadataBytes
                     || (candidate.notice() != null && !events.isEmpty() && history.isReadBudgetExhausted())) {
-                // Only a scan tells the offset of a record.
-                HistoryReader.Scan listed =
-                        history.scanRecords(candidate.scanOffset(), candidate.scanIndex(), extraRowType);
-                if (listed == null) {
-                    return createExpiredResult();
-                }
-                nextOffset = listed.nextOffset();
+                nextOffset = candidate.offset();
                 break;
             }
             Response.Transfer event = readEvent(history, candidate);
@@ -119,10 +184,16 @@ public final class EventQuery {
                 return createExpiredResult();
             }
             events.add(event);
+            offsets.add(candidate.offset());
             metadataBytes += event.metadata().estimateJsonBytes();
         }
-        return new ApplyResult.Ready(
-                new Response.EventPage(events, nextOffset, history.computeChecksumBefore(nextOffset)));
+        return new ApplyResult.Ready(new Response.EventPage(
+                events,
+                offsets,
+                nextOffset,
+                history.computeChecksumBefore(nextOffset),
+                nextOffset < endOffset,
+                scannedCount));
     }
 
     private ApplyResult createExpiredResult() {
@@ -132,7 +203,7 @@ public final class EventQuery {
     /** Returns null if retention has deleted the hold since the scan. */
     private Response.@Nullable Transfer readEvent(HistoryReader history, Candidate candidate) {
         if (candidate.outcome() != null) {
-            return candidate.outcome().toResponse();
+            return candidate.outcome();
         }
         HoldNotice notice = Objects.requireNonNull(candidate.notice());
         Response.Transfer open = openHoldsById.get(notice.id());

@@ -5,9 +5,9 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.util.Set;
 
 /**
@@ -45,8 +45,9 @@ record HoldNotice(TransferId id, int payerParticipantId, int payeeParticipantId,
                 row[FEE]);
     }
 
-    boolean isVisibleTo(Principal principal) {
-        return TransferKind.HOLD.isVisibleTo(principal, payerParticipantId, payeeParticipantId, false);
+    static boolean isSelected(HistoryReader.ScannedRecord record, EventSubscribers subscribers) {
+        return subscribers.selectsHoldNotice(
+                (int) record.readColumn(PAYER_PARTICIPANT), (int) record.readColumn(PAYEE_PARTICIPANT));
     }
 
     /** Returns {@code hold}, which is in any later state, as it was when it became held. */

@@ -5,6 +5,8 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyHashPredictor;
 
 /**
@@ -16,6 +18,10 @@ public final class StoredTransferRow {
     private static final int STAMP_NUMBERS = 0;
     private static final int PAYER_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.PAYER);
     private static final int PAYEE_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.PAYEE);
+    private static final int PAYER_PARTICIPANT_INDEX =
+            TransferRow.listStoredFields().indexOf(TransferRow.PAYER_PARTICIPANT_ID);
+    private static final int PAYEE_PARTICIPANT_INDEX =
+            TransferRow.listStoredFields().indexOf(TransferRow.PAYEE_PARTICIPANT_ID);
     private static final int KEY_HIGH_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.KEY_HIGH_BITS);
     private static final int KEY_LOW_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.KEY_LOW_BITS);
 
@@ -29,7 +35,7 @@ public final class StoredTransferRow {
     /** Returns the predictor that is right for every key that is a UUID in the row. */
     public static KeyHashPredictor createKeyHashPredictor(KeyHasher hasher) {
         return row -> {
-            int start = getStampsEnd(getStampCount(row));
+            int start = getStampsEnd(getStampCount(row[STAMP_NUMBERS]));
             long highBits = row[start + KEY_HIGH_INDEX];
             long lowBits = row[start + KEY_LOW_INDEX];
             long account = row[start + PAYER_INDEX] == 0 ? row[start + PAYEE_INDEX] : row[start + PAYER_INDEX];
@@ -39,6 +45,13 @@ public final class StoredTransferRow {
 
     static boolean isTransfer(int rowType) {
         return (rowType & TRANSFER_FLAG) != 0;
+    }
+
+    /** Returns whether {@code subscribers} select the transfer in {@code record}, of which it reads three columns. */
+    static boolean isSelected(HistoryReader.ScannedRecord record, EventSubscribers subscribers) {
+        int start = getStampsEnd(getStampCount(record.readColumn(STAMP_NUMBERS)));
+        return subscribers.selectsOutcome((int) record.readColumn(start + PAYER_PARTICIPANT_INDEX), (int)
+                record.readColumn(start + PAYEE_PARTICIPANT_INDEX));
     }
 
     /**
@@ -73,12 +86,12 @@ public final class StoredTransferRow {
 
     /** Returns the width of what {@link #fillRow} put in {@code row}. */
     static int getWidth(long[] row) {
-        return getStampsEnd(getStampCount(row)) + FIELDS.length;
+        return getStampsEnd(getStampCount(row[STAMP_NUMBERS])) + FIELDS.length;
     }
 
     /** Sets the stored fields and the stamps of the {@link TransferRow} in {@code values}. */
     static void readRow(long[] row, long[] values) {
-        int stampCount = getStampCount(row);
+        int stampCount = getStampCount(row[STAMP_NUMBERS]);
         int start = getStampsEnd(stampCount);
         TransferRow.STAMP_NUMBERS.set(values, row[STAMP_NUMBERS]);
         TransferRow.STAMP_COUNT.set(values, stampCount);
@@ -89,8 +102,7 @@ public final class StoredTransferRow {
     }
 
     /** The step with the highest code has the last stamp. */
-    private static int getStampCount(long[] row) {
-        long numbers = row[STAMP_NUMBERS];
+    private static int getStampCount(long numbers) {
         return (int) (numbers >>> ((Long.SIZE - 1 - Long.numberOfLeadingZeros(numbers)) & -StepStamps.NUMBER_BITS));
     }
 

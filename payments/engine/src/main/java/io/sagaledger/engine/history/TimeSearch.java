@@ -48,6 +48,19 @@ public final class TimeSearch {
         return firstOffset[0];
     }
 
+    /** Like {@link #findFirstOffset}, but also includes the preceding records that have no time, such as hold notices. */
+    static long findOffsetAfterEarlierRecords(HistoryReader history, long timeMillis) {
+        long endOffset = history.getEndOffset();
+        long[] firstOffset = {endOffset};
+        history.visitRecords(findOffsetBefore(history, timeMillis), (offset, record) -> {
+            long recordMillis = getTimeMillis(record);
+            boolean earlier = recordMillis != NO_TIME && recordMillis < timeMillis;
+            firstOffset[0] = earlier ? endOffset : Math.min(firstOffset[0], offset);
+            return earlier || recordMillis == NO_TIME;
+        });
+        return firstOffset[0];
+    }
+
     /** Returns {@link Long#MAX_VALUE} if no record between the offsets has a time. */
     private static long readFirstMillis(HistoryReader history, long minOffset, long maxOffset) {
         long[] timeMillis = {NO_TIME};

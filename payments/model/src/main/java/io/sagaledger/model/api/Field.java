@@ -55,6 +55,8 @@ public enum Field {
     BASIS_POINTS,
     STEPS,
     FOLLOW,
+    PARTITION,
+    PARTITION_COUNT,
     FROM,
     TO,
     SHARD,

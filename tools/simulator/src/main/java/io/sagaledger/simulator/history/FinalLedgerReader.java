@@ -5,6 +5,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all events and entries from the replicas of every site, and checks that the sites agree. */
 final class FinalLedgerReader {
@@ -64,25 +67,50 @@ final class FinalLedgerReader {
                         expected);
             });
         }
+        checkSelections(first.transfers());
         return first;
+    }
+
+    /** A replica selects the events of a node's streams by their stored columns, and must omit none of a subscribed participant. */
+    private void checkSelections(List<Response.Transfer> transfers) {
+        List<Integer> participantIds = transfers.stream()
+                .flatMap(transfer -> Stream.of(transfer.payerParticipantId(), transfer.payeeParticipantId()))
+                .filter(id -> id > 0)
+                .distinct()
+                .toList();
+        for (int id : participantIds) {
+            SimulatedNode node = cluster.getNodes().get(id % NodeIds.SITE_COUNT);
+            List<Response.Transfer> actual = readEvents(node, EventSubscribers.ofParticipant(id, false));
+            List<Response.Transfer> expected = transfers.stream()
+                    .filter(transfer -> transfer.payerParticipantId() == id || transfer.payeeParticipantId() == id)
+                    .toList();
+            Invariant.VALID_RESPONSE.checkCondition(
+                    actual.equals(expected),
+                    "participantId=%s at node=%s has the events %s, expected %s",
+                    id,
+                    node,
+                    actual,
+                    expected);
+        }
     }
 
     private SiteLedger readSite(SimulatedNode node) {
         // A replica that does not serve would pass its reads to another site.
         cluster.awaitServing();
-        return new SiteLedger(readEvents(node), readEntries(node));
+        return new SiteLedger(readEvents(node, null), readEntries(node));
     }
 
-    private List<Response.Transfer> readEvents(SimulatedNode node) {
+    private List<Response.Transfer> readEvents(SimulatedNode node, @Nullable EventSubscribers subscribers) {
         List<Response.Transfer> transfers = new ArrayList<>();
         List<ListEvents> reads = shards.stream()
-                .map(shard -> new ListEvents(shard, 0, PAGE_SIZE, true))
+                .map(shard -> new ListEvents(shard, 0, PAGE_SIZE, true, false, 0, subscribers))
                 .toList();
         readPages(node, reads, Response.EventPage.class, (read, page) -> {
             transfers.addAll(page.transfers());
             return page.nextOffset() == read.offset()
                     ? Optional.empty()
-                    : Optional.of(new ListEvents(read.shard(), page.nextOffset(), PAGE_SIZE, true));
+                    : Optional.of(
+                            new ListEvents(read.shard(), page.nextOffset(), PAGE_SIZE, true, false, 0, subscribers));
         });
         transfers.sort(Comparator.comparingInt(transfer -> transfer.id().shard()));
         return transfers;

@@ -10,9 +10,23 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Lists terminal transfers, and optionally hold notices, in log order from the untrusted history {@code offset}; 0 is the oldest retained. The gateway removes those that the caller may not see. */
-public record ListEvents(int shard, long offset, int limit, boolean confirmed, boolean includesHolds)
+/**
+ * Lists terminal transfers, and optionally hold notices, in log order from the untrusted history {@code offset}; 0 is the oldest
+ * retained. It selects those in which the caller is a party, and the gateway removes those that the caller may not see.
+ *
+ * @param fromMillis if positive, the page starts at this log time instead of {@code offset}
+ * @param subscribers replaces the caller and {@code includesHolds} in a node's read for all of its streams. Only the operator may set it.
+ */
+public record ListEvents(
+        int shard,
+        long offset,
+        int limit,
+        boolean confirmed,
+        boolean includesHolds,
+        long fromMillis,
+        @Nullable EventSubscribers subscribers)
         implements Request.ForShard {
     public static final OperationSpec<ListEvents> SPEC = new OperationSpec<>(
             19,
@@ -28,6 +42,20 @@ public record ListEvents(int shard, long offset, int limit, boolean confirmed, b
 
     public ListEvents(int shard, long offset, int limit, boolean confirmed) {
         this(shard, offset, limit, confirmed, false);
+    }
+
+    public ListEvents(int shard, long offset, int limit, boolean confirmed, boolean includesHolds) {
+        this(shard, offset, limit, confirmed, includesHolds, 0, null);
+    }
+
+    public static ListEvents createSharedRead(
+            int shard, long offset, int limit, boolean confirmed, EventSubscribers subscribers) {
+        return new ListEvents(shard, offset, limit, confirmed, false, 0, subscribers);
+    }
+
+    /** Returns a confirmed read whose page is empty, and continues after the last event that ended before {@code fromMillis}. */
+    public static ListEvents createTimeQuery(int shard, long fromMillis) {
+        return new ListEvents(shard, 0, 0, true, false, fromMillis, null);
     }
 
     /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
@@ -47,6 +75,8 @@ public record ListEvents(int shard, long offset, int limit, boolean confirmed, b
         writer.writeVarLong(limit);
         writer.writeBoolean(confirmed);
         writer.writeBoolean(includesHolds);
+        writer.writeVarLong(fromMillis);
+        writer.writeNullable(subscribers, EventSubscribers::writeTo);
     }
 
     private static ListEvents readFields(ByteReader reader) {
@@ -55,6 +85,8 @@ public record ListEvents(int shard, long offset, int limit, boolean confirmed, b
                 reader.readSignedVarLong(),
                 reader.readVarInt(),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readVarLong(),
+                reader.readNullable(EventSubscribers::readFrom));
     }
 }
