@@ -39,6 +39,8 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     /** The reads by offset and by key hash, and the starts of visits. */
     int seekCount;
 
+    int lookupCount;
+
     int visitedRecordCount;
 
     void truncateRecords(long endOffset) {
@@ -93,6 +95,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     @Override
     public List<HistoryRecord> findByKeyHash(long keyHash) {
         seekCount++;
+        lookupCount++;
         return offsetsByKeyHash.getOrDefault(keyHash, List.of()).reversed().stream()
                 .map(offset -> records.get(offset).toRecord())
                 .toList();

@@ -55,6 +55,24 @@ class StatementTest {
     }
 
     @Test
+    void looksUpNoTransferWhoseSettleEntryIsOnThePage() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(5, 100)));
+        cluster.createAccount(PAYER, null, 10_000);
+        cluster.createAccount(PAYEE, null, 0);
+        cluster.runSaga(new CreateTransfer(PAYER, "key", PAYEE, 2_000, 60_000, "rent", false, true));
+        Response.EntryPage settlePage = readPage(PAYER, TimeRange.ALL, 1, 0);
+        AccountEntry lookedUpHold = readPage(PAYER, TimeRange.ALL, 1, settlePage.nextCursor())
+                .entries()
+                .getFirst();
+        MemoryHistory history = resetReadCounts();
+
+        assertThat(readPage(PAYER, TimeRange.ALL, 2, 0).entries())
+                .containsExactly(settlePage.entries().getFirst(), lookedUpHold);
+        assertThat(history.lookupCount).isZero();
+        assertThat(lookedUpHold.details()).isEqualTo(new Details(PAYEE, 25, "rent"));
+    }
+
+    @Test
     void findsEveryRangeOfABusyAccountWithoutReadingItsNewerEntries() {
         cluster.createAccount(PAYER, null, 0);
         long startMillis = cluster.getTimeMillis();
@@ -145,6 +163,7 @@ class StatementTest {
     private MemoryHistory resetReadCounts() {
         MemoryHistory history = cluster.getOwner(0).history;
         history.seekCount = 0;
+        history.lookupCount = 0;
         history.visitedRecordCount = 0;
         return history;
     }

@@ -75,8 +75,26 @@ public final class EntryDetailsCall {
             Function<List<AccountEntry>, View> viewFactory,
             IntConsumer readShorterPage) {
         var details = new EntryDetailsCall(call, entries, accountByIndex, viewFactory, readShorterPage);
+        details.copyDetailsOfSettleEntries();
         details.readMissingTerms(
                 false, confirmed ? () -> details.readMissingTerms(true, details::endCall) : details::endCall);
+    }
+
+    /** A settle entry has its details. If it has the amount of its hold entry, all was captured, and both have the same fee. */
+    private void copyDetailsOfSettleEntries() {
+        Map<TransferId, AccountEntry> settleEntriesById = new HashMap<>();
+        for (AccountEntry entry : entries) {
+            if (entry.type() == AccountEntry.Type.SETTLE) {
+                settleEntriesById.put(entry.transferId(), entry);
+            }
+        }
+        entries.replaceAll(entry -> {
+            AccountEntry settle =
+                    entry.type() == AccountEntry.Type.HOLD ? settleEntriesById.get(entry.transferId()) : null;
+            AccountEntry.Details details =
+                    settle != null && settle.amount() == entry.amount() ? settle.details() : null;
+            return details == null ? entry : entry.withDetails(details);
+        });
     }
 
     private void readMissingTerms(boolean confirmed, Runnable onFinished) {
