@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelExchange {
     private static final long CLEANUP_INTERVAL_NANOS = 1_000_000_000;
 
+    /** In an overload every message is overdue, and probing each would prolong it. The senders get equal parts of this limit. */
+    private static final int MAX_PROBES_PER_TICK = 256;
+
     private final HostContext context;
     private final ChannelLinks links;
     private final DestinationTable destinations;
@@ -21,6 +24,8 @@ public final class ChannelExchange {
     /** By source, when an owner of this worker may next ask for a {@link RowType#RELAY_SUBSCRIPTION}. */
     private final long[] nextSubscriptionNanos;
 
+    private int senderCount;
+    private int maxProbeCount;
     private long nextCleanupNanos = Long.MIN_VALUE;
 
     public ChannelExchange(HostContext context) {
@@ -35,7 +40,8 @@ public final class ChannelExchange {
     }
 
     public ChannelSender addSender(ChannelPorts ports) {
-        var sender = new ChannelSender(context, ports, links, destinations, resends);
+        var sender = new ChannelSender(context, ports, links, destinations, resends, () -> maxProbeCount);
+        countSenders(1);
         senders[ports.replica().getShard()] = sender;
         return sender;
     }
@@ -47,8 +53,14 @@ public final class ChannelExchange {
     }
 
     public void removeReplica(int shard) {
+        countSenders(senders[shard] == null ? 0 : -1);
         senders[shard] = null;
         receivers[shard] = null;
+    }
+
+    private void countSenders(int change) {
+        senderCount += change;
+        maxProbeCount = Math.ceilDiv(MAX_PROBES_PER_TICK, Math.max(1, senderCount));
     }
 
     /** Processes one block of rows. Those for a replica that this worker does not host are dropped. */

@@ -13,6 +13,7 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class ChannelSender {
     private final ChannelLinks links;
     private final DestinationTable destinations;
     private final ResendGuard resends;
+    private final IntSupplier maxProbeCount;
     private final SiteSubscriptions relayedSites = new SiteSubscriptions();
     private final StallDetector stalls;
 
@@ -50,12 +52,13 @@ public final class ChannelSender {
             ChannelPorts ports,
             ChannelLinks links,
             DestinationTable destinations,
-            ResendGuard resends) {
+            ResendGuard resends, IntSupplier maxProbeCount) {
         this.context = context;
         this.ports = ports;
         this.links = links;
         this.destinations = destinations;
         this.resends = resends;
+        this.maxProbeCount = maxProbeCount;
         replica = ports.replica();
         shard = replica.getShard();
         localSite = context.getSite();
@@ -143,9 +146,11 @@ public final class ChannelSender {
     }
 
     void onPosition(int destination, long appliedSequence, long cutNumber) {
-        // A destination that has resumed first reports a sequence that skips the messages which it has not applied.
-        if (appliedSequence > reportedSequences[destination]
-                && appliedSequence - getOutboxes().getLastSequence(destination) < ChannelPosition.SEQUENCE_JUMP) {
+        long advance = appliedSequence - reportedSequences[destination];
+        // A destination that has resumed first reports a jump, which skips the messages that it has not applied.
+        if (advance > 0
+                && (advance < ChannelPosition.SEQUENCE_JUMP
+                        || appliedSequence - getOutboxes().getLastSequence(destination) < ChannelPosition.SEQUENCE_JUMP)) {
             reportedSequences[destination] = appliedSequence;
             reportedCutNumber = Math.max(reportedCutNumber, cutNumber);
         }
@@ -191,7 +196,7 @@ public final class ChannelSender {
         long nowNanos = context.getNowNanos();
         relayedSites.removeExpiredSites(nowNanos);
         if (replica.isServing()) {
-            stalls.onTick(nowNanos);
+            stalls.onTick(nowNanos, maxProbeCount.getAsInt());
             if (!windows.isEmpty()) {
                 windows.entrySet().removeIf(entry -> updateWindow(entry.getKey(), entry.getValue()) == 0);
             }

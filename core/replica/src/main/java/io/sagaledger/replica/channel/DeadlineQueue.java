@@ -6,7 +6,8 @@ import com.carrotsearch.hppc.LongArrayDeque;
 final class DeadlineQueue {
     @FunctionalInterface
     interface Handler {
-        void onDeadline(int destination, long sequence);
+        /** Returns whether the message was probed. */
+        boolean checkMessage(int destination, long sequence);
     }
 
     private final long timeoutNanos;
@@ -28,14 +29,14 @@ final class DeadlineQueue {
         rows.addLast(sequence);
     }
 
-    /** Passes the due messages to {@code handler}, which may add others. */
-    void removeDueMessages(long nowNanos, Handler handler) {
-        while (nextDeadlineNanos <= nowNanos) {
+    /** Passes the due messages to {@code handler}, which may add others, until it has probed {@code maxProbeCount} of them. */
+    void removeDueMessages(long nowNanos, int maxProbeCount, Handler handler) {
+        for (int probeCount = 0; probeCount < maxProbeCount && nextDeadlineNanos <= nowNanos; ) {
             rows.removeFirst();
             int destination = (int) rows.removeFirst();
             long sequence = rows.removeFirst();
             nextDeadlineNanos = rows.isEmpty() ? Long.MAX_VALUE : rows.getFirst();
-            handler.onDeadline(destination, sequence);
+            probeCount += handler.checkMessage(destination, sequence) ? 1 : 0;
         }
     }
 }

@@ -68,7 +68,8 @@ final class StallDetector {
         }
     }
 
-    void onTick(long tickNanos) {
+    /** Sends up to {@code maxProbeCount} first probes, and as many repeated ones. The other due messages wait for the next tick. */
+    void onTick(long tickNanos, int maxProbeCount) {
         nowNanos = tickNanos;
         if (nowNanos >= nextSampleNanos) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
@@ -79,33 +80,35 @@ final class StallDetector {
             }
             unsampledDestinations.clear();
         }
-        samples.removeDueMessages(nowNanos, sampleHandler);
-        overdueMessages.removeDueMessages(nowNanos, overdueHandler);
+        samples.removeDueMessages(nowNanos, maxProbeCount, sampleHandler);
+        overdueMessages.removeDueMessages(nowNanos, maxProbeCount, overdueHandler);
     }
 
-    private void checkSample(int destination, long sequence) {
-        if (!channels.isConfirmed(destination, sequence)) {
-            channels.sendProbe(destination, sequence, 0);
-            if (!isStalled(destination)) {
-                awaitMessage(destination, sequence);
-            }
+    private boolean checkSample(int destination, long sequence) {
+        if (channels.isConfirmed(destination, sequence)) {
+            return false;
         }
+        channels.sendProbe(destination, sequence, 0);
+        if (!isStalled(destination)) {
+            awaitMessage(destination, sequence);
+        }
+        return true;
     }
 
-    private void checkOverdueMessage(int destination, long sequence) {
+    private boolean checkOverdueMessage(int destination, long sequence) {
         if (sequence != awaitedSequences[destination]) {
-            return;
+            return false;
         }
-        long lastSequence = channels.getLastSequence(destination);
-        if (isStalled(destination)) {
-            stallCounts[destination]++;
-            blockedDestinations.set(destination, stallCounts[destination] >= BLOCKED_STALL_COUNT);
-            channels.sendProbe(destination, lastSequence, stallCounts[destination]);
-            overdueMessages.addMessage(destination, sequence, nowNanos);
-        } else if (!channels.isConfirmed(destination, lastSequence)) {
-            awaitedSequences[destination] = 0;
+        if (!isStalled(destination)) {
+            // A later message may have become overdue while this one was awaited.
             watchChannel(destination);
+            return false;
         }
+        stallCounts[destination]++;
+        blockedDestinations.set(destination, stallCounts[destination] >= BLOCKED_STALL_COUNT);
+        channels.sendProbe(destination, channels.getLastSequence(destination), stallCounts[destination]);
+        overdueMessages.addMessage(destination, sequence, nowNanos);
+        return true;
     }
 
     private void awaitMessage(int destination, long sequence) {
