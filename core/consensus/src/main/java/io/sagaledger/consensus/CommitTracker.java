@@ -57,7 +57,7 @@ final class CommitTracker {
         return new Message.Ack(durableIndexes[localSite], state.getCommitIndex());
     }
 
-    boolean hasUnsentAck() {
+    private boolean hasUnsentAck() {
         return durableIndexes[localSite] > broadcastIndex;
     }
 
@@ -66,7 +66,10 @@ final class CommitTracker {
         if (matchedIndex > syncRequestedIndex) {
             long index = matchedIndex;
             syncRequestedIndex = index;
-            state.runAfterSyncInTerm(() -> recordAck(localSite, index));
+            state.runAfterSyncInTerm(() -> {
+                recordAck(localSite, index);
+                state.node.unflushedGroups.set(state.group);
+            });
         }
         advanceCommitIndex();
         if (hasUnsentAck()) {

@@ -1,13 +1,12 @@
 package io.sagaledger.consensus;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,12 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private final NodeContext node;
     private final WalReplay replay;
-    private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
+    private final ReplicaMap replicas = new ReplicaMap();
+    private final TickRotation ticks;
+
+    /** The groups that may have a read round to start or to repeat. */
+    private final BitSet readingGroups = new BitSet();
+
     private final LeadershipBalancer balancer;
 
     /** Groups that are no longer in {@code replicas}, and whose records stay in the WAL until {@link #removeGroup}. */
@@ -45,6 +49,7 @@ public final class ConsensusNode implements ConsensusCommands {
         node = new NodeContext(config, ports);
         replay = new WalReplay(config.retainedLogBytes());
         balancer = new LeadershipBalancer(node);
+        ticks = new TickRotation(TICK_INTERVAL_NANOS, 0);
         // A random start keeps replies to an earlier process outside the range of ids that this process uses.
         readRoundId = node.random.nextLong(Long.MAX_VALUE / 2);
     }
@@ -167,8 +172,16 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
-        stopFencedReplicas();
-        replicas.values().forEach(RaftReplica::flushOutput);
+        BitSet groups = node.unflushedGroups;
+        for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
+            groups.clear(group);
+            RaftReplica replica = replicas.get(group);
+            if (replica != null && replica.getState().generations.isFenced()) {
+                stopFencedReplica(group, replica);
+            } else if (replica != null) {
+                replica.flushOutput();
+            }
+        }
     }
 
     private long sendFrames() {
@@ -184,16 +197,19 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick(replicas.values());
-        recordLogMemory();
-        replicas.values().forEach(RaftReplica::onTick);
+        List<RaftReplica> dueReplicas = ticks.selectDueReplicas(replicas.values(), tickNanos);
+        if (ticks.isRoundComplete()) {
+            recordLogMemory();
+        }
+        dueReplicas.forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
-        if (node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
+        if (ticks.isRoundComplete() && node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
             persistCommitRecords();
         }
     }
 
     private void recordLogMemory() {
-        node.groupCount = Math.max(1, replicas.size());
+        node.groupCount = Math.max(1, replicas.values().size());
         node.config
                 .logMemory()
                 .recordUsage(replicas.values().stream()
@@ -214,22 +230,20 @@ public final class ConsensusNode implements ConsensusCommands {
         }
     }
 
-    private void stopFencedReplicas() {
-        for (Iterator<RaftReplica> iterator = replicas.values().iterator(); iterator.hasNext(); ) {
-            RaftReplica replica = iterator.next();
-            if (replica.getState().generations.isFenced()) {
-                iterator.remove();
-                stoppedGroups.add(replica.getState().group);
-                fenceHandler.accept(replica.stopFencedReplica());
-            }
-        }
+    private void stopFencedReplica(int group, RaftReplica replica) {
+        replicas.remove(group);
+        stoppedGroups.add(group);
+        fenceHandler.accept(replica.stopFencedReplica());
     }
 
     private void startReadRound() {
         readRequested = false;
         readRoundId++;
-        for (RaftReplica replica : replicas.values()) {
-            if (replica.getReadBarriers().tryStartRound(readRoundId)) {
+        for (int group = readingGroups.nextSetBit(0); group >= 0; group = readingGroups.nextSetBit(group + 1)) {
+            RaftReplica replica = replicas.get(group);
+            if (replica == null || replica.getReadBarriers().isIdle()) {
+                readingGroups.clear(group);
+            } else if (replica.getReadBarriers().tryStartRound(readRoundId)) {
                 readRoundNanos = node.time.getNanos();
             }
         }
@@ -474,6 +488,7 @@ public final class ConsensusNode implements ConsensusCommands {
     @Override
     public void requestReadBarrier(int group, long token) {
         readRequested = true;
+        readingGroups.set(group);
         runIfHosted(group, replica -> replica.getReadBarriers().requestBarrier(token));
     }
 

@@ -1,5 +1,6 @@
 package io.sagaledger.consensus;
 
+import java.util.BitSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -12,6 +13,10 @@ final class NodeContext {
     final NodeTime time;
     final WalAppender wal;
     final ConsensusLinks links;
+
+    /** The groups whose replica has had input since its last {@link RaftReplica#flushOutput}. */
+    final BitSet unflushedGroups = new BitSet();
+
     final ClusterClock clusterClock;
     final SplittableRandom random;
     private Set<Integer> drainedNodes = Set.of();

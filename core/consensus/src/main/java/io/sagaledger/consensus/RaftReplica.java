@@ -25,8 +25,6 @@ final class RaftReplica {
     /** Present exactly while the replica is recovering. */
     private @Nullable Recovery recovery;
 
-    private boolean flushNeeded = true;
-
     RaftReplica(RaftState state, LogPosition checkpoint) {
         this.node = state.node;
         this.state = state;
@@ -41,10 +39,15 @@ final class RaftReplica {
         responder = new RecoveryResponder(state);
         publisher = new StatusPublisher(state, followerLease, monitor);
         recovery = state.isRecovering() ? new Recovery(state, delivery) : null;
+        requestFlush();
+    }
+
+    private void requestFlush() {
+        node.unflushedGroups.set(state.group);
     }
 
     void onEnvelope(int site, Envelope envelope) {
-        flushNeeded = true;
+        requestFlush();
         // The summaries bring both sides to one generation, or fence the older one. Until then their logs are not
         // comparable.
         if (state.generations.isFenced()
@@ -103,7 +106,7 @@ final class RaftReplica {
 
     /** Reads the summary that the newest frame from {@code site} asserts. */
     void observePeer(int site) {
-        flushNeeded = true;
+        requestFlush();
         ReplicaSummary summary = state.members.getLink(site).getSummary(state.group);
         if (summary != null) {
             state.generations.observeLineage(summary.lineage());
@@ -263,10 +266,6 @@ final class RaftReplica {
     }
 
     void flushOutput() {
-        if (!flushNeeded && !commits.hasUnsentAck()) {
-            return;
-        }
-        flushNeeded = false;
         if (recovery != null && recovery.advancePhase()) {
             finishRecovery();
         }
@@ -290,13 +289,15 @@ final class RaftReplica {
 
     void proposeEntry(long term, byte[] payload) {
         if (leadership != null && term == state.getTerm()) {
-            flushNeeded = true;
+            requestFlush();
             leadership.appendPayload(payload);
         }
     }
 
     void onApplied(long index) {
-        flushNeeded |= delivery.getDelivered().index() < state.getCommitIndex();
+        if (delivery.getDelivered().index() < state.getCommitIndex()) {
+            requestFlush();
+        }
         delivery.onApplied(index);
     }
 
@@ -309,7 +310,7 @@ final class RaftReplica {
     }
 
     void onSnapshotInstalled(LogPosition checkpoint) {
-        flushNeeded = true;
+        requestFlush();
         if (state.getRole() != Role.FOLLOWER) {
             becomeFollower();
         }
@@ -342,7 +343,7 @@ final class RaftReplica {
     }
 
     void setMembers(int[] nodeIds) {
-        flushNeeded = true;
+        requestFlush();
         for (int site = 0; site < SITE_COUNT; site++) {
             if (nodeIds[site] != state.members.getNodeId(site)) {
                 discardSiteInput(site);

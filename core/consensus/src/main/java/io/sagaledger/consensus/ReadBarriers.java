@@ -50,6 +50,11 @@ final class ReadBarriers {
         hasNewRequest = true;
     }
 
+    /** Returns whether no round will start before the next request. */
+    boolean isIdle() {
+        return !hasNewRequest && awaitingQuorum.isEmpty();
+    }
+
     /** Starts a round if there is a new request or an unanswered one to retry, and returns whether it did. */
     boolean tryStartRound(long roundId) {
         NodeTime time = state.node.time;

@@ -52,7 +52,8 @@ public final class ChannelSender {
             ChannelPorts ports,
             ChannelLinks links,
             DestinationTable destinations,
-            ResendGuard resends, IntSupplier maxProbeCount) {
+            ResendGuard resends,
+            IntSupplier maxProbeCount) {
         this.context = context;
         this.ports = ports;
         this.links = links;
@@ -150,7 +151,8 @@ public final class ChannelSender {
         // A destination that has resumed first reports a jump, which skips the messages that it has not applied.
         if (advance > 0
                 && (advance < ChannelPosition.SEQUENCE_JUMP
-                        || appliedSequence - getOutboxes().getLastSequence(destination) < ChannelPosition.SEQUENCE_JUMP)) {
+                        || appliedSequence - getOutboxes().getLastSequence(destination)
+                                < ChannelPosition.SEQUENCE_JUMP)) {
             reportedSequences[destination] = appliedSequence;
             reportedCutNumber = Math.max(reportedCutNumber, cutNumber);
         }

@@ -59,14 +59,14 @@ public final class Checkpointer {
     }
 
     /**
-     * Starts the due checkpoint with the oldest log entry, unless one of a worker's {@code checkpointers} is writing one. A snapshot that
+     * Starts the due checkpoint with the oldest log entry, and returns its checkpointer, if any. A worker writes one at a time: a snapshot that
      * waits for the disk soon holds a copy of every page of its shard, so simultaneous ones would double the worker's memory.
      */
-    public static void writeNextCheckpoint(List<Checkpointer> checkpointers) {
+    public static @Nullable Checkpointer writeNextCheckpoint(List<Checkpointer> checkpointers) {
         Checkpointer next = null;
         for (Checkpointer candidate : checkpointers) {
             if (candidate.writing) {
-                return;
+                return candidate;
             }
             if (candidate.isDue() && (next == null || candidate.firstEntryNanos < next.firstEntryNanos)) {
                 next = candidate;
@@ -75,6 +75,12 @@ public final class Checkpointer {
         if (next != null) {
             next.writeCheckpoint();
         }
+        return next;
+    }
+
+    /** Returns whether a checkpoint is being written for a replica that is still hosted. */
+    public boolean isWriting() {
+        return writing && !closed;
     }
 
     public boolean isPending() {

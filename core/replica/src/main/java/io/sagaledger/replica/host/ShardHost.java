@@ -5,6 +5,7 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.ConsensusListener;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.TickRotation;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardStatus;
@@ -69,12 +70,17 @@ public final class ShardHost implements ConsensusListener {
     private final RequestRow forwardedRow = new RequestRow();
     private final EntryDecoder decoder;
     private final ChannelExchange channels;
+    private final TickRotation ticks;
     private final EndpointScheduler endpoints;
     private final InstallationPacer installations = new InstallationPacer();
     private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
 
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
+
+    /** The one that started the latest checkpoint. */
+    private @Nullable Checkpointer checkpointer;
+
     private WriteLoad writeLoad = WriteLoad.IDLE;
 
     public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
@@ -86,6 +92,7 @@ public final class ShardHost implements ConsensusListener {
         router = new Router(context, replicas, replies);
         callServer = new CallServer(protocol, replicas, replies);
         callbackClient = new CallbackClient(protocol, router);
+        ticks = new TickRotation(TICK_INTERVAL_NANOS, context.getNowNanos());
         endpoints = new EndpointScheduler(context);
     }
 
@@ -272,17 +279,23 @@ public final class ShardHost implements ConsensusListener {
         tickCount++;
         installations.onTick(context.getNowNanos());
         context.tickLinks();
-        for (ShardReplica replica : replicas.getAll()) {
-            replica.onTick();
-            if ((tickCount + replica.getShard()) % TICKS_PER_TIMEOUT_SCAN == 0) {
-                replica.expireCalls();
-            }
+        List<ShardReplica> all = replicas.getAll();
+        List<ShardReplica> due = ticks.selectDueReplicas(all, context.getNowNanos());
+        due.forEach(ShardReplica::onTick);
+        for (int index = (int) (tickCount % TICKS_PER_TIMEOUT_SCAN);
+                index < all.size();
+                index += TICKS_PER_TIMEOUT_SCAN) {
+            all.get(index).expireCalls();
         }
-        Checkpointer.writeNextCheckpoint(
-                replicas.getAll().stream().map(ShardReplica::getCheckpointer).toList());
+        if (checkpointer == null || !checkpointer.isWriting()) {
+            checkpointer = Checkpointer.writeNextCheckpoint(
+                    due.stream().map(ShardReplica::getCheckpointer).toList());
+        }
         router.onTick();
-        writeLoad = WriteLoad.combineLoads(
-                replicas.getAll().stream().map(ShardReplica::measureWriteLoad).toList());
+        if (ticks.isRoundComplete()) {
+            writeLoad = WriteLoad.combineLoads(
+                    all.stream().map(ShardReplica::measureWriteLoad).toList());
+        }
     }
 
     /** Returns the load at the latest tick. */
