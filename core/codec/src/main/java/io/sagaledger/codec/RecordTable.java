@@ -19,12 +19,7 @@ public final class RecordTable {
     private static final int PAGE_SHIFT = 4;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-    /** A page starts with the bits that its ids share and the mask of its occupied slots. */
-    private static final int PAGE_KEY = 0;
-
-    private static final int OCCUPIED_MASK = 1;
-    private static final int PAGE_HEADER_LENGTH = 2;
-    private static final long[] RELEASED_PAGE = new long[PAGE_HEADER_LENGTH];
+    private static final long[] RELEASED_PAGE = {};
 
     /** Free pages beyond this count, and beyond that of the used ones, are left to the collector. */
     private static final int MIN_RETAINED_PAGE_COUNT = 2;
@@ -36,6 +31,11 @@ public final class RecordTable {
     private final IntArrayList freePageIndexes = new IntArrayList();
     private final IntArrayList releasedPageIndexes = new IntArrayList();
     private long[][] pages = {};
+
+    /** By page index. Apart from the pages, so that looking for an absent id reads none. */
+    private long[] pageKeys = {};
+
+    private char[] occupiedMasks = {};
     private byte[] @Nullable [] tails = {};
     private int pageCount;
     private int size;
@@ -44,7 +44,7 @@ public final class RecordTable {
     public RecordTable(int stateWidth, int recordCapacity) {
         this.stateWidth = stateWidth;
         this.recordCapacity = recordCapacity;
-        recordsStart = PAGE_HEADER_LENGTH + PAGE_SIZE * stateWidth;
+        recordsStart = PAGE_SIZE * stateWidth;
     }
 
     public int size() {
@@ -61,10 +61,10 @@ public final class RecordTable {
         int pageIndex = pageIndexesByKey.getOrDefault(pageKey, NO_SLOT);
         if (pageIndex == NO_SLOT) {
             pageIndex = allocatePage();
-            pages[pageIndex][PAGE_KEY] = pageKey;
+            pageKeys[pageIndex] = pageKey;
             pageIndexesByKey.put(pageKey, pageIndex);
         }
-        pages[pageIndex][OCCUPIED_MASK] |= 1L << getIndexInPage(id);
+        occupiedMasks[pageIndex] |= (char) (1 << getIndexInPage(id));
         size++;
         return (pageIndex << PAGE_SHIFT) | getIndexInPage(id);
     }
@@ -72,7 +72,7 @@ public final class RecordTable {
     /** Returns the slot of {@code id}, or {@link #NO_SLOT}. */
     public int findSlot(long id) {
         int pageIndex = pageIndexesByKey.getOrDefault(id >> PAGE_SHIFT, NO_SLOT);
-        return pageIndex != NO_SLOT && (pages[pageIndex][OCCUPIED_MASK] & (1L << getIndexInPage(id))) != 0
+        return pageIndex != NO_SLOT && (occupiedMasks[pageIndex] & (1 << getIndexInPage(id))) != 0
                 ? (pageIndex << PAGE_SHIFT) | getIndexInPage(id)
                 : NO_SLOT;
     }
@@ -111,11 +111,11 @@ public final class RecordTable {
             tails[slot] = null;
         }
         size--;
-        long[] page = pages[slot >> PAGE_SHIFT];
-        page[OCCUPIED_MASK] &= ~(1L << getIndexInPage(slot));
-        if (page[OCCUPIED_MASK] == 0) {
-            pageIndexesByKey.remove(page[PAGE_KEY]);
-            freePage(slot >> PAGE_SHIFT);
+        int pageIndex = slot >> PAGE_SHIFT;
+        occupiedMasks[pageIndex] &= (char) ~(1 << getIndexInPage(slot));
+        if (occupiedMasks[pageIndex] == 0) {
+            pageIndexesByKey.remove(pageKeys[pageIndex]);
+            freePage(pageIndex);
         }
     }
 
@@ -123,11 +123,10 @@ public final class RecordTable {
     public long[] listIds(IntPredicate filter) {
         var ids = new LongArrayList(0);
         for (int pageIndex = 0; size > 0 && pageIndex < pageCount; pageIndex++) {
-            long[] page = pages[pageIndex];
-            for (long mask = page[OCCUPIED_MASK]; mask != 0; mask &= mask - 1) {
-                int indexInPage = Long.numberOfTrailingZeros(mask);
+            for (int mask = occupiedMasks[pageIndex]; mask != 0; mask &= mask - 1) {
+                int indexInPage = Integer.numberOfTrailingZeros(mask);
                 if (filter.test((pageIndex << PAGE_SHIFT) | indexInPage)) {
-                    ids.add((page[PAGE_KEY] << PAGE_SHIFT) | indexInPage);
+                    ids.add((pageKeys[pageIndex] << PAGE_SHIFT) | indexInPage);
                 }
             }
         }
@@ -143,6 +142,8 @@ public final class RecordTable {
         int pageIndex = releasedPageIndexes.isEmpty() ? pageCount++ : releasedPageIndexes.removeLast();
         if (pageIndex == pages.length) {
             pages = Arrays.copyOf(pages, Math.max(1, 2 * pages.length));
+            pageKeys = Arrays.copyOf(pageKeys, pages.length);
+            occupiedMasks = Arrays.copyOf(occupiedMasks, pages.length);
         }
         pages[pageIndex] = new long[recordsStart + PAGE_SIZE * recordCapacity];
         return pageIndex;
@@ -158,7 +159,7 @@ public final class RecordTable {
     }
 
     private int getStateOffset(int slot) {
-        return PAGE_HEADER_LENGTH + getIndexInPage(slot) * stateWidth;
+        return getIndexInPage(slot) * stateWidth;
     }
 
     private int getRecordOffset(int slot) {

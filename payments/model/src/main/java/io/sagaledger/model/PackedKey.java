@@ -16,7 +16,9 @@ public record PackedKey(
         long highBits, long lowBits, @Nullable String text) {
     private static final int UUID_TAG = 0;
     private static final int UUID_LENGTH = 36;
-    private static final byte[] DASHES = "-".repeat(UUID_LENGTH).getBytes(StandardCharsets.UTF_16LE);
+    /** The UTF-16 characters of the UUID that the thread hashed last. */
+    private static final ThreadLocal<byte[]> CHARACTERS =
+            ThreadLocal.withInitial(() -> "-".repeat(UUID_LENGTH).getBytes(StandardCharsets.UTF_16LE));
 
     /** Where each four digits of a UUID start. */
     private static final int[] GROUP_STARTS = {0, 4, 9, 14, 19, 24, 28, 32};
@@ -80,10 +82,12 @@ public record PackedKey(
 
     /** Returns what {@code hasher} gives for the characters of {@link #toString}, without creating that string. */
     public long hashCharacters(Hasher64 hasher) {
-        if (text != null) {
-            return hasher.hashCharsToLong(text);
-        }
-        byte[] characters = DASHES.clone();
+        return text != null ? hasher.hashCharsToLong(text) : hashUuidCharacters(highBits, lowBits, hasher);
+    }
+
+    /** Like {@link #hashCharacters}, for a key without {@code text}. */
+    public static long hashUuidCharacters(long highBits, long lowBits, Hasher64 hasher) {
+        byte[] characters = CHARACTERS.get();
         for (int group = 0; group < GROUP_STARTS.length; group++) {
             long half = group < GROUP_STARTS.length / 2 ? highBits : lowBits;
             LittleEndian.putLong(

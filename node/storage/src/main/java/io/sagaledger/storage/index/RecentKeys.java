@@ -25,6 +25,10 @@ final class RecentKeys implements KeySource {
     private int count;
     private int linkedCount;
 
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private int prefetchSink;
+
     RecentKeys(int capacity, long startOffset) {
         if (capacity < 1 || capacity > MAX_CAPACITY) {
             throw new IllegalArgumentException("capacity=%d is not in 1..%d".formatted(capacity, MAX_CAPACITY));
@@ -59,6 +63,12 @@ final class RecentKeys implements KeySource {
 
     /** Makes all entries visible to lookups. */
     void linkEntries() {
+        // In this loop the cache misses overlap, whereas each probe below would wait for its own.
+        int sum = 0;
+        for (int index = linkedCount; index < count; index++) {
+            sum += prefetchSlot(fingerprints[index]);
+        }
+        prefetchSink = sum;
         for (; linkedCount < count; linkedCount++) {
             long fingerprint = fingerprints[linkedCount];
             int slot = wrapSlot((int) fingerprint);

@@ -9,8 +9,23 @@ import io.sagaledger.model.PackedKey;
 public interface KeyHasher {
     long hashKey(long account, PackedKey key);
 
+    /** Like {@link #hashKey}, for a key that is a UUID. */
+    default long hashUuid(long account, long highBits, long lowBits) {
+        return hashKey(account, new PackedKey(highBits, lowBits, null));
+    }
+
     static KeyHasher createSeeded(long seed) {
         Hasher64 hasher = Hashing.komihash5_0(seed);
-        return (account, key) -> hasher.hashLongLongToLong(account, key.hashCharacters(hasher));
+        return new KeyHasher() {
+            @Override
+            public long hashKey(long account, PackedKey key) {
+                return hasher.hashLongLongToLong(account, key.hashCharacters(hasher));
+            }
+
+            @Override
+            public long hashUuid(long account, long highBits, long lowBits) {
+                return hasher.hashLongLongToLong(account, PackedKey.hashUuidCharacters(highBits, lowBits, hasher));
+            }
+        };
     }
 }

@@ -5,12 +5,16 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.Stamp;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Reason;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
 public final class MachineContext {
@@ -23,6 +27,7 @@ public final class MachineContext {
     private final StateHash stateHash = new StateHash();
     private final ByteWriter messageBuffer = new ByteWriter();
     private final ApplyResult.ReadyRow rowResult = new ApplyResult.ReadyRow(new ResponseRow());
+    private final StepReply workingReply = StepReply.createWorkingCopy();
     private Stamp stamp = new Stamp(0, 0, 0);
     private long fencedDecisionCount;
     private int featureLevel = 1;
@@ -124,6 +129,12 @@ public final class MachineContext {
 
     public long getFencedDecisionCount() {
         return fencedDecisionCount;
+    }
+
+    /** Answers {@code request} with the present stamp; see {@link StepRequest#createReply}. The result is valid until the next call. */
+    public StepReply answerRequest(
+            StepRequest request, long movedAmount, @Nullable Reason refusal, int payeeParticipantId) {
+        return request.fillReply(workingReply, movedAmount, refusal, payeeParticipantId, stamp);
     }
 
     public void sendMessage(int destinationShard, Message message) {

@@ -2,7 +2,6 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.RowField;
 import io.sagaledger.engine.context.KeyHasher;
-import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
 import io.sagaledger.model.operation.transfer.EventSubscribers;
@@ -39,7 +38,7 @@ public final class StoredTransferRow {
             long highBits = row[start + KEY_HIGH_INDEX];
             long lowBits = row[start + KEY_LOW_INDEX];
             long account = row[start + PAYER_INDEX] == 0 ? row[start + PAYEE_INDEX] : row[start + PAYER_INDEX];
-            return (highBits | lowBits) == 0 ? 0 : hasher.hashKey(account, new PackedKey(highBits, lowBits, null));
+            return (highBits | lowBits) == 0 ? 0 : hasher.hashUuid(account, highBits, lowBits);
         };
     }
 

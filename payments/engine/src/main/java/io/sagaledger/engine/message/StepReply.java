@@ -34,6 +34,10 @@ public record StepReply(Row row) implements Message.ForStep {
     /** Above the codes of all reasons, and one byte long. */
     private static final int APPROVAL_REQUIRED = 127;
 
+    public static StepReply createWorkingCopy() {
+        return new StepReply(LAYOUT.createRow());
+    }
+
     public int getDefinitionCode() {
         return row.getInt(DEFINITION);
     }
@@ -80,6 +84,10 @@ public record StepReply(Row row) implements Message.ForStep {
     /** Returns the site, epoch and time of the entry that executed the step. */
     public Stamp getStamp() {
         return Stamp.fromPackedOwner(row.get(OWNER), row.get(TIME_MILLIS));
+    }
+
+    public long getTimeMillis() {
+        return row.get(TIME_MILLIS);
     }
 
     public long getMovedAmount() {

@@ -31,13 +31,21 @@ public record StepRequest(Row row) implements Message.ForStep {
     private static final long TIME_UNIT_MILLIS = 16_384;
 
     public static StepRequest create(int definitionCode, Step.Name step, int slot, TransferId id) {
-        Row row = LAYOUT.createRow();
+        return createWorkingCopy().startRequest(definitionCode, step, slot, id.sequence(), id.keyHash());
+    }
+
+    public static StepRequest createWorkingCopy() {
+        return new StepRequest(LAYOUT.createRow());
+    }
+
+    /** Makes this the request of another saga. The caller then sets the terms, the group number and the time. */
+    public StepRequest startRequest(int definitionCode, Step.Name step, int slot, long sequence, long keyHash) {
         row.set(DEFINITION, definitionCode);
         row.set(STEP, step.getCode());
         row.set(SLOT, slot);
-        row.set(SEQUENCE, id.sequence());
-        row.set(KEY_HASH, id.keyHash());
-        return new StepRequest(row);
+        row.set(SEQUENCE, sequence);
+        row.set(KEY_HASH, keyHash);
+        return this;
     }
 
     public StepRequest setTerms(long payer, long payee, long currencyNumber, long amount) {
@@ -102,7 +110,13 @@ public record StepRequest(Row row) implements Message.ForStep {
      * @param refusal null if the step was executed
      */
     public StepReply createReply(long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
-        Row reply = StepReply.LAYOUT.createRow();
+        return fillReply(StepReply.createWorkingCopy(), movedAmount, refusal, payeeParticipantId, stamp);
+    }
+
+    /** Like {@link #createReply}, but overwrites and returns {@code target}. */
+    public StepReply fillReply(
+            StepReply target, long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
+        Row reply = target.row();
         reply.set(StepReply.DEFINITION, getDefinitionCode());
         reply.set(StepReply.STEP, row.get(STEP));
         reply.set(StepReply.GROUP_NUMBER, row.get(GROUP_NUMBER));
@@ -116,6 +130,6 @@ public record StepRequest(Row row) implements Message.ForStep {
         reply.set(StepReply.PAYER, row.get(PAYER));
         reply.set(StepReply.CURRENCY, row.get(CURRENCY));
         reply.set(StepReply.REQUESTED_AMOUNT, row.get(AMOUNT));
-        return new StepReply(reply);
+        return target;
     }
 }

@@ -2,7 +2,6 @@ package io.sagaledger.engine.saga;
 
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
-import io.sagaledger.replica.machine.Sharding;
 
 /** The action of a step that other shards execute. A saga can end while it waits for one before its pivot, so that must have no effect. */
 public interface RemoteAction extends StepAction {
@@ -11,9 +10,9 @@ public interface RemoteAction extends StepAction {
         return StepResult.Progress.WAITING;
     }
 
-    /** Returns the shards that execute the step, which may include the saga's own. */
-    default int[] selectShards(Saga saga, Sharding sharding) {
-        return new int[] {sharding.getShard(saga.getPayee())};
+    /** Returns whether every shard executes the step, and not only the payee's. Either may include the saga's own. */
+    default boolean runsOnAllShards() {
+        return false;
     }
 
     /** Runs on a selected shard. */

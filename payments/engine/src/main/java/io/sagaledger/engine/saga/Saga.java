@@ -34,6 +34,10 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
     /** The part of the amount that is never held, because the saga retries a partly captured hold and ends in its first commit. */
     public long unheldAmount;
 
+    /** The payer's account, once a step of the present command has looked it up. */
+    @Nullable
+    Account payerAccount;
+
     int slot = SlotTable.NO_SLOT;
 
     /** The length of the details in the table. Details only grow, so another length means that they have changed. */
@@ -75,6 +79,7 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         request = null;
         startedByOperator = false;
         settledPayer = null;
+        payerAccount = null;
         unheldAmount = 0;
     }
 

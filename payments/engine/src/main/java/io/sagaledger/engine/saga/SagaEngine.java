@@ -14,7 +14,6 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +27,7 @@ public final class SagaEngine {
     private final PartialReplies partialReplies;
     private final Level1Keys level1Keys;
     private final StepContext stepContext;
+    private final StepRequest workingRequest = StepRequest.createWorkingCopy();
 
     public SagaEngine(SagaTable sagas, PartialReplies partialReplies, Level1Keys level1Keys, StepContext stepContext) {
         this.sagas = sagas;
@@ -141,8 +141,10 @@ public final class SagaEngine {
     /** Sends again the requests that {@code shard} has not answered, after its channels were reset. */
     public void repeatRequests(int shard) {
         sagas.forEachActiveSaga((step, _) -> step.kind() == StepKind.REMOTE, saga -> {
-            int[] shards = ((RemoteAction) saga.getCurrentStep().action()).selectShards(saga, context.getSharding());
-            if (Arrays.stream(shards).anyMatch(selected -> selected == shard)
+            var action = (RemoteAction) saga.getCurrentStep().action();
+            int firstShard = getFirstShard(saga, action);
+            if (shard >= firstShard
+                    && shard < firstShard + getShardCount(action)
                     && !partialReplies.hasReplied(saga.getSequence(), shard)) {
                 context.sendMessage(shard, createRequest(saga));
             }
@@ -255,24 +257,33 @@ public final class SagaEngine {
 
     /** Executes the step on the saga's own shard at once, and sends it to the others. */
     private StepResult callShards(Saga saga, RemoteAction action) {
-        int[] shards = action.selectShards(saga, context.getSharding());
-        saga.setPendingReplyCount(shards.length);
-        for (int shard : shards) {
-            if (shard == context.getShard()) {
-                StepResult result = countReply(
-                        saga, shard, executeRequest(saga.getDefinition(), action, shard, createRequest(saga)));
-                if (result != StepResult.Progress.WAITING) {
-                    return result;
-                }
+        int firstShard = getFirstShard(saga, action);
+        int endShard = firstShard + getShardCount(action);
+        int ownShard = context.getShard();
+        saga.setPendingReplyCount(endShard - firstShard);
+        if (ownShard >= firstShard && ownShard < endShard) {
+            StepResult result = countReply(
+                    saga, ownShard, executeRequest(saga.getDefinition(), action, ownShard, createRequest(saga)));
+            if (result != StepResult.Progress.WAITING) {
+                return result;
             }
         }
         storeWaitingSaga(saga);
-        for (int shard : shards) {
-            if (shard != context.getShard()) {
+        for (int shard = firstShard; shard < endShard; shard++) {
+            if (shard != ownShard) {
                 context.sendMessage(shard, createRequest(saga));
             }
         }
         return StepResult.Progress.WAITING;
+    }
+
+    /** The shards that execute {@code action} are consecutive. */
+    private int getFirstShard(Saga saga, RemoteAction action) {
+        return action.runsOnAllShards() ? 0 : context.getSharding().getShard(saga.getPayee());
+    }
+
+    private int getShardCount(RemoteAction action) {
+        return action.runsOnAllShards() ? context.getSharding().shardCount() : 1;
     }
 
     private StepResult countReply(Saga saga, int sourceShard, StepReply reply) {
@@ -283,9 +294,15 @@ public final class SagaEngine {
         return saga.getPendingReplyCount() > 0 ? StepResult.Progress.WAITING : result;
     }
 
+    /** The result is valid until the next call. */
     private StepRequest createRequest(Saga saga) {
-        return StepRequest.create(
-                        saga.getDefinition().getCode(), saga.getCurrentStep().name(), saga.slot, saga.getId())
+        return workingRequest
+                .startRequest(
+                        saga.getDefinition().getCode(),
+                        saga.getCurrentStep().name(),
+                        saga.slot,
+                        saga.getSequence(),
+                        saga.getKeyHash())
                 .setGroupNumber(
                         saga.getDefinition().isLeg() ? stepContext.legs().getGroupNumber(saga) : 0)
                 .setSenderMillis(context.getRules().measuresPeerLead() ? context.getTimeMillis() : 0)

@@ -32,6 +32,14 @@ public record StepContext(
         return ledger.getAccount(id);
     }
 
+    /** Returns the payer's account, which the steps of one command look up once. */
+    public Account getPayer(Saga saga) {
+        if (saga.payerAccount == null) {
+            saga.payerAccount = getAccount(saga.getPayer());
+        }
+        return saga.payerAccount;
+    }
+
     /** Returns the owner and log time of the entry that is being applied. */
     public Stamp getStamp() {
         return machine.getStamp();

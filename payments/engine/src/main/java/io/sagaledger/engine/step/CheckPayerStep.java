@@ -44,7 +44,7 @@ public final class CheckPayerStep {
     }
 
     static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
-        Account payer = context.getAccount(saga.getPayer());
+        Account payer = context.getPayer(saga);
         if (!ignoreFreeze && context.settings().isSuspended(payer.getParticipantId())) {
             return Reason.PAYER_SUSPENDED;
         }

@@ -13,8 +13,6 @@ import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.replica.machine.Sharding;
-import java.util.stream.IntStream;
 
 /** Empties the fee account of every shard. Each reply carries the money to the saga's shard. */
 public final class CollectFeesStep implements RemoteAction {
@@ -24,8 +22,8 @@ public final class CollectFeesStep implements RemoteAction {
     private CollectFeesStep() {}
 
     @Override
-    public int[] selectShards(Saga saga, Sharding sharding) {
-        return IntStream.range(0, sharding.shardCount()).toArray();
+    public boolean runsOnAllShards() {
+        return true;
     }
 
     @Override
@@ -33,7 +31,7 @@ public final class CollectFeesStep implements RemoteAction {
         String currency = CurrencyCodes.toCode(request.getCurrencyNumber());
         long amount = context.ledger().withdrawAccruedFees(currency);
         context.sentFees().addAmount(sourceShard, currency, amount);
-        return request.createReply(amount, null, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
+        return context.machine().answerRequest(request, amount, null, Response.Transfer.UNKNOWN_PARTICIPANT);
     }
 
     @Override

@@ -36,8 +36,8 @@ public final class CreditLegStep implements RemoteAction {
                 || payee.getCurrencyNumber() != request.getCurrencyNumber()
                 || (!payee.hasBalanceCapacity(request.getAmount())
                         && context.machine().getRules().refusesOverflows())) {
-            return request.createReply(
-                    0, Reason.LOST_IN_RECOVERY, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
+            return context.machine()
+                    .answerRequest(request, 0, Reason.LOST_IN_RECOVERY, Response.Transfer.UNKNOWN_PARTICIPANT);
         }
         TransferId id = request.getId(sourceShard);
         payee.creditFunds(request.getAmount());
@@ -47,7 +47,7 @@ public final class CreditLegStep implements RemoteAction {
             context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), id);
         }
         context.legs().recordCredit(request.getGroupNumber(), id.keyHash());
-        return request.createReply(0, null, payee.getParticipantId(), context.getStamp());
+        return context.machine().answerRequest(request, 0, null, payee.getParticipantId());
     }
 
     @Override

@@ -66,7 +66,7 @@ public final class CreditStep implements RemoteAction {
             }
             if (!payee.hasBalanceCapacity(request.getAmount())
                     && context.machine().getRules().refusesOverflows()) {
-                return request.createReply(0, Reason.CAPACITY_EXCEEDED, payee.getParticipantId(), context.getStamp());
+                return context.machine().answerRequest(request, 0, Reason.CAPACITY_EXCEEDED, payee.getParticipantId());
             }
             payee.creditFunds(request.getAmount());
             context.history()
@@ -91,7 +91,7 @@ public final class CreditStep implements RemoteAction {
 
     private StepResult redirectToApproval(Saga saga, StepContext context) {
         saga.setCapturedAmount(0);
-        Account payer = context.getAccount(saga.getPayer());
+        Account payer = context.getPayer(saga);
         // The operator's freeze ends approving sagas, but could not end this one while its credit request was
         // unanswered.
         boolean closed = payer.getOperatorControls().status() == AccountStatus.CLOSED;

@@ -16,7 +16,7 @@ public final class HoldFundsStep {
     private HoldFundsStep() {}
 
     private static StepResult holdFunds(Saga saga, StepContext context) {
-        Account payer = context.getAccount(saga.getPayer());
+        Account payer = context.getPayer(saga);
         payer.holdFunds(saga.getHeldAmount());
         if (saga.getDefinition().isMetered()) {
             payer.addDailyUsage(
@@ -33,7 +33,7 @@ public final class HoldFundsStep {
 
     /** Returns {@code amount} and {@code fee}, which are all or a part of the hold, to the payer. */
     static void releaseFunds(Saga saga, StepContext context, long amount, long fee) {
-        Account payer = context.getAccount(saga.getPayer());
+        Account payer = context.getPayer(saga);
         payer.releaseHold(amount + fee);
         if (saga.getDefinition().isMetered()) {
             payer.restoreDailyUsage(amount, saga.getFirstStep().timeMillis());

@@ -36,13 +36,14 @@ public class ResolvePayeeStep implements RemoteAction {
     /** Returns the reply to a request to credit {@code payee}, which is null if it does not exist. */
     static StepReply checkPayee(StepRequest request, @Nullable Account payee, StepContext context) {
         return payee == null
-                ? request.createReply(
-                        0, Reason.PAYEE_NOT_FOUND, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp())
-                : request.createReply(
-                        0,
-                        findRefusal(payee, request.getCurrencyNumber(), context.settings()),
-                        payee.getParticipantId(),
-                        context.getStamp());
+                ? context.machine()
+                        .answerRequest(request, 0, Reason.PAYEE_NOT_FOUND, Response.Transfer.UNKNOWN_PARTICIPANT)
+                : context.machine()
+                        .answerRequest(
+                                request,
+                                0,
+                                findRefusal(payee, request.getCurrencyNumber(), context.settings()),
+                                payee.getParticipantId());
     }
 
     /** Returns why {@code payee} cannot be credited, or null. */

@@ -26,7 +26,7 @@ public final class SettleStep {
                     saga.getFee() - chargedFee);
             saga.setFee(chargedFee);
         }
-        Account payer = context.getAccount(saga.getPayer());
+        Account payer = context.getPayer(saga);
         payer.settleHold(saga.getCapturedAmount(), saga.getFee());
         saga.settledPayer = payer;
         if (context.machine().getRules().countsPositions()) {

@@ -28,7 +28,7 @@ public final class PeerLead {
     public void recordMessage(Message message) {
         long peerMillis = switch (message) {
             case StepRequest request -> request.getSenderMillis();
-            case StepReply reply -> reply.getStamp().timeMillis();
+            case StepReply reply -> reply.getTimeMillis();
             case GroupMessage.OpenBranch request -> request.deadlineMillis();
             case GroupMessage.OpenCommittedBranch(GroupMessage.OpenBranch request) -> request.deadlineMillis();
             default -> 0;

@@ -40,6 +40,10 @@ public final class RowList {
         return new Row(pages.peekPage(index >>> pageShift), getOffset(index));
     }
 
+    long peekValue(int index, int column) {
+        return pages.peekPage(index >>> pageShift)[getOffset(index) + column];
+    }
+
     int getCapacity() {
         return capacity;
     }

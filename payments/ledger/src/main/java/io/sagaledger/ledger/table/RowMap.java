@@ -181,7 +181,7 @@ public final class RowMap {
                 position != SlotIndex.NO_POSITION;
                 position = index.findNextPosition(tag, position)) {
             int slot = index.getSlot(tag, position);
-            if (getRow(slot).get(KEY_COLUMN) == key) {
+            if (rows.peekValue(slot - 1, KEY_COLUMN) == key) {
                 return slot;
             }
         }
