@@ -76,11 +76,11 @@ public final class Actor<T> implements Mailbox<T> {
         }
     }
 
-    boolean isStarted() {
+    private boolean isStarted() {
         return component != null;
     }
 
-    /** Sets what ends the wait in {@link #awaitInput}. */
+    /** Sets what ends the wait after {@link #beginWait}. */
     void setWakeAction(Runnable action) {
         wakeAction = action;
     }
@@ -126,11 +126,7 @@ public final class Actor<T> implements Mailbox<T> {
 
     /** Returns false if the actor is not started, or another thread is running it. */
     boolean tryRunCycle() {
-        return tryRunCycle(_ -> {});
-    }
-
-    boolean tryRunCycle(Consumer<T> beforeFlush) {
-        return tryRunTasks(beforeFlush, true);
+        return tryRunTasks(_ -> {}, true);
     }
 
     /** Runs the queued tasks and {@code action} without a flush, unless another thread is running the actor. */
@@ -166,7 +162,7 @@ public final class Actor<T> implements Mailbox<T> {
 
     /** Returns whether the last cycle left tasks in the queue. */
     boolean hasBacklog() {
-        return backlogged;
+        return backlogged && isStarted();
     }
 
     /** Returns how long the oldest remaining task has waited, or 0 if the queue was drained. */
@@ -190,15 +186,22 @@ public final class Actor<T> implements Mailbox<T> {
         return queueDelayNanos;
     }
 
-    /** Passes the time of the next cycle to {@code wait}, which the wake action must end. Returns false instead if a task can run. */
-    boolean awaitInput(LongConsumer wait) {
+    /** Returns when the next cycle is due, which is in the past if a task can run. */
+    long getDueNanos() {
+        if (!isStarted()) {
+            return Long.MAX_VALUE;
+        }
+        return queue.isEmpty() ? deadlineNanos : Long.MIN_VALUE;
+    }
+
+    /** Returns {@link #getDueNanos}, and makes the next task until {@link #endWait} run the wake action. */
+    long beginWait() {
         // A producer adds its task before it reads the flag, so either it sees the flag or this thread sees the task.
         awaitingInput.set(true);
-        boolean idle = queue.isEmpty() || !isStarted();
-        if (idle) {
-            wait.accept(deadlineNanos);
-        }
+        return getDueNanos();
+    }
+
+    void endWait() {
         awaitingInput.set(false);
-        return idle;
     }
 }

@@ -1,25 +1,14 @@
 package io.sagaledger.server.thread;
 
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
-/**
- * The own thread of an {@link Actor}. Its cycles start at least one interval apart, and producers do not wake it during that interval.
- * An idle actor therefore reacts at once, while a busy one pays for one wakeup and one frame per peer per interval at any load.
- */
+/** The thread of an {@link Actor} that takes no part in the node's cycles. Each task wakes it. */
 final class ActorThread extends ParkingThread {
     private final Actor<?> actor;
-    private final LongSupplier intervalNanos;
-    private final BooleanSupplier suspended;
 
-    /** Call {@link #wakeThread} whenever {@code suspended} becomes false. */
-    ActorThread(Actor<?> actor, ThreadFactory factory, LongSupplier intervalNanos, BooleanSupplier suspended) {
+    ActorThread(Actor<?> actor, ThreadFactory factory) {
         super(factory);
         this.actor = actor;
-        this.intervalNanos = intervalNanos;
-        this.suspended = suspended;
     }
 
     @Override
@@ -30,16 +19,11 @@ final class ActorThread extends ParkingThread {
 
     @Override
     void runIteration() {
-        if (!actor.isStarted() || suspended.getAsBoolean()) {
-            LockSupport.park();
-            return;
+        actor.tryRunCycle();
+        long dueNanos = actor.beginWait();
+        if (!isStopped()) {
+            parkUntil(dueNanos);
         }
-        long startNanos = System.nanoTime();
-        if (!actor.tryRunCycle() || !actor.hasBacklog()) {
-            parkUntil(startNanos + intervalNanos.getAsLong());
-            if (!isStopped()) {
-                actor.awaitInput(ParkingThread::parkUntil);
-            }
-        }
+        actor.endWait();
     }
 }

@@ -1,73 +1,69 @@
 package io.sagaledger.server.thread;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Runs the peer sockets, consensus and the workers. Normally the sockets and consensus have one thread, and each worker another. When
- * cores are scarce, {@link CycleThread}s replace those. Each reads the sockets before it runs its workers and writes them afterwards, so
- * neither input nor output waits for another thread. If a cycle is overdue, as behind a long or hung apply, the other threads resume
- * everything but the worker that it is running.
+ * Runs a node's cycles on the thread of the peer sockets. A cycle reads the sockets, runs consensus, lets the WAL sync while the workers apply
+ * and propose, runs consensus again, and writes each socket once. Input therefore causes its output in the cycle that reads it.
+ *
+ * <p>A wakeup and a cold cache cost as much as a short run of a worker, so such runs are inline, and only longer ones use the workers' threads.
+ * A worker or a sync that is late delays only its own output, so a long apply stops no heartbeat.
  *
  * @param <C> the state of consensus
  */
 final class CycleScheduler<C> {
-    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private final CyclePolicy policy;
+    private final LongSupplier interval;
     private final Actor<C> consensus;
     private final Consumer<C> flushLog;
-    private final List<? extends Actor<?>> workers;
-    private final List<ActorThread> workerThreads;
+    private final List<Actor<?>> actors;
+    private final List<WorkerThread> workerThreads;
+    private final CycleBarrier barrier = new CycleBarrier();
+    private final SyncTracker syncs = new SyncTracker(barrier.createParty());
     private final PeerLoop peerLoop;
-    private final List<CycleThread> cycles;
-    private volatile boolean workerSuspended;
-    private long peerCycleNanos;
+    private final AtomicLong unsampledCycleCount = new AtomicLong();
     private long sampleNanos = System.nanoTime();
 
-    /** {@code flushLog} passes committed entries to the workers and starts a WAL sync. The flusher of {@code consensus} sends frames. */
+    /** {@code interval} gives the least nanoseconds between two cycles. {@code flushLog} passes committed entries to the workers and starts a WAL sync. The flusher of {@code consensus} sends frames. */
     CycleScheduler(
-            CyclePolicy policy,
+            LongSupplier interval,
             Actor<C> consensus,
             Consumer<C> flushLog,
             List<? extends Actor<?>> workers,
             Function<String, ThreadFactory> threadFactories) {
-        this.policy = policy;
+        this.interval = interval;
         this.consensus = consensus;
         this.flushLog = flushLog;
-        this.workers = workers;
-        peerLoop = new PeerLoop(threadFactories.apply("consensus"), this::runPeerIteration);
-        ThreadFactory cycleFactory = threadFactories.apply("cycle");
-        cycles = IntStream.range(0, workers.size())
-                .mapToObj(index -> new CycleThread(policy, index, cycleFactory, () -> runCycle(index)))
-                .toList();
+        actors = Stream.<Actor<?>>concat(Stream.of(consensus), workers.stream()).toList();
+        peerLoop = new PeerLoop(threadFactories.apply("cycle"), () -> runIteration(true));
         ThreadFactory workerFactory = threadFactories.apply("worker");
         workerThreads = workers.stream()
-                .map(worker -> new ActorThread(worker, workerFactory, policy::getIntervalNanos, this::trySuspendWorker))
+                .map(worker -> new WorkerThread(
+                        worker,
+                        barrier.createParty(),
+                        () -> peerLoop.runIfReleased(() -> runIteration(false)),
+                        workerFactory))
                 .toList();
     }
 
     void startThreads() {
-        consensus.setWakeAction(peerLoop::wakeThread);
+        actors.forEach(actor -> actor.setWakeAction(peerLoop::wakeThread));
+        workerThreads.forEach(WorkerThread::startThread);
         peerLoop.submit(() -> {}).syncUninterruptibly();
-        workerThreads.forEach(ActorThread::startThread);
-        cycles.forEach(CycleThread::startThread);
     }
 
     /** Stops consensus and the workers. The event loop runs until it is shut down. */
     void stopThreads() throws InterruptedException {
-        consensus.stop();
-        for (CycleThread cycle : cycles) {
-            cycle.stopThread();
-        }
-        for (ActorThread thread : workerThreads) {
+        actors.forEach(Actor::stop);
+        for (WorkerThread thread : workerThreads) {
             thread.stopThread();
         }
     }
@@ -76,105 +72,96 @@ final class CycleScheduler<C> {
         return peerLoop;
     }
 
+    /** Returns an executor for the WAL's commits, which runs them on {@code walThread}. */
+    Executor trackSyncs(Executor walThread) {
+        return task -> {
+            if (peerLoop.inEventLoop()) {
+                syncs.startSync(walThread, task);
+            } else {
+                walThread.execute(task);
+            }
+        };
+    }
+
     /** Returns what the threads did since the previous call. */
-    CyclePolicy.Sample takeSample() {
+    CycleInterval.Sample takeSample() {
         long nowNanos = System.nanoTime();
         double elapsedNanos = Math.max(1, nowNanos - sampleNanos);
         sampleNanos = nowNanos;
-        List<ThreadUsage.Times> workerTimes = Stream.concat(
-                        workerThreads.stream().map(ActorThread::getUsage),
-                        cycles.stream().map(CycleThread::getUsage))
+        List<ThreadUsage.Times> times = Stream.concat(
+                        workerThreads.stream().map(WorkerThread::getUsage), Stream.of(peerLoop.getUsage()))
                 .map(ThreadUsage::takeTimes)
                 .toList();
-        List<ThreadUsage.Times> allTimes = Stream.concat(
-                        workerTimes.stream(), Stream.of(peerLoop.getUsage().takeTimes()))
-                .toList();
-        return new CyclePolicy.Sample(
-                allTimes.stream().mapToLong(ThreadUsage.Times::waitNanos).max().orElse(0) / elapsedNanos,
-                workerTimes.stream()
-                                .mapToLong(ThreadUsage.Times::runNanos)
-                                .max()
-                                .orElse(0)
-                        / elapsedNanos,
-                allTimes.stream().mapToLong(ThreadUsage.Times::runNanos).sum() / elapsedNanos);
+        double cycleCount = Math.max(1, unsampledCycleCount.getAndSet(0));
+        return new CycleInterval.Sample(
+                times.stream().mapToLong(ThreadUsage.Times::runNanos).sum() / cycleCount,
+                times.stream().mapToLong(ThreadUsage.Times::waitNanos).max().orElse(0) / elapsedNanos,
+                times.stream().mapToLong(ThreadUsage.Times::runNanos).max().orElse(0) / elapsedNanos);
     }
 
-    void applySample(CyclePolicy.Sample sample) {
-        int previousCount = policy.getCycleCount();
-        policy.recordSample(sample);
-        if (policy.getCycleCount() > previousCount) {
-            cycles.forEach(CycleThread::wakeThread);
-        }
-    }
-
-    private boolean runCycle(int cycleIndex) {
-        int cycleCount = Math.max(1, policy.getCycleCount());
-        peerLoop.runIfFree(() -> {
-            peerLoop.pollSockets(0);
-            consensus.runTasksThen(flushLog);
-        });
-        // The WAL syncs meanwhile, so the entries that have just arrived are often acknowledged in this cycle.
-        boolean backlogged = false;
-        for (int index = cycleIndex; index < workers.size(); index += cycleCount) {
-            Actor<?> worker = workers.get(index);
-            backlogged |= worker.tryRunCycle() && worker.hasBacklog();
-        }
-        boolean flushed = peerLoop.runIfFree(() -> {
-            consensus.tryRunCycle();
-            peerLoop.runQueuedTasks();
-        });
-        return backlogged || (flushed && consensus.hasBacklog());
-    }
-
-    /** Returns how long the actors' own threads may stay suspended. It is not positive while no cycle is used, or one is overdue. */
-    private long getSuspensionNanos() {
-        long suspensionNanos = Long.MAX_VALUE;
-        for (CycleThread cycle : cycles) {
-            suspensionNanos = Math.min(suspensionNanos, cycle.getRemainingNanos());
-        }
-        return suspensionNanos == Long.MAX_VALUE ? 0 : suspensionNanos;
-    }
-
-    private boolean trySuspendWorker() {
-        if (getSuspensionNanos() <= 0) {
-            return false;
-        }
-        workerSuspended = true;
-        return true;
-    }
-
-    private void runPeerIteration() {
-        long suspensionNanos = getSuspensionNanos();
-        if (suspensionNanos > 0) {
-            LockSupport.parkNanos(suspensionNanos);
-            return;
-        }
-        if (workerSuspended) {
-            workerSuspended = false;
-            workerThreads.forEach(ActorThread::wakeThread);
-        }
-        peerCycleNanos = System.nanoTime();
+    private void runIteration(boolean allowsInline) {
         try {
-            peerLoop.runIfFree(this::runPeerCycle);
+            long nextStartNanos = runCycle(readSockets(), allowsInline);
+            // Neither input nor a task ends this pause, so they share the next cycle.
+            while (!consensus.hasBacklog() && !peerLoop.isShuttingDown() && System.nanoTime() < nextStartNanos) {
+                ParkingThread.parkUntil(Math.min(nextStartNanos, System.nanoTime() + CycleInterval.MAX_INTERVAL_NANOS));
+            }
         } catch (RuntimeException | Error error) {
             // The event loop would only log it.
             consensus.stop();
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), error);
         }
-        // A commit passes through consensus three times and through workers twice, so consensus waits less.
-        ParkingThread.parkUntil(peerCycleNanos + policy.getIntervalNanos() / 2);
     }
 
-    private void runPeerCycle() {
-        boolean polled = consensus.awaitInput(deadlineNanos -> {
-            long nowNanos = System.nanoTime();
-            peerLoop.pollSockets(Math.min(deadlineNanos, nowNanos + MAX_POLL_NANOS) - nowNanos);
-        });
-        if (!polled) {
-            peerLoop.pollSockets(0);
+    /** Waits until there is input or a timer is due, reads the sockets, and returns when the wait ended. */
+    private long readSockets() {
+        long dueNanos = Long.MAX_VALUE;
+        for (Actor<?> actor : actors) {
+            dueNanos = Math.min(dueNanos, actor.beginWait());
         }
-        peerCycleNanos = System.nanoTime();
-        consensus.tryRunCycle(flushLog);
+        long startNanos = System.nanoTime();
+        boolean waited = peerLoop.pollSockets(dueNanos);
+        actors.forEach(Actor::endWait);
+        return waited ? System.nanoTime() : startNanos;
+    }
+
+    /** Returns the earliest start of the next cycle. */
+    private long runCycle(long startNanos, boolean allowsInline) {
+        long intervalNanos = interval.getAsLong();
+        long syncTimeoutNanos = (long) (intervalNanos * Experiment.syncWait);
+        syncs.setTimeoutNanos(syncTimeoutNanos);
+        consensus.runTasksThen(flushLog);
+
+        long syncDeadlineNanos = System.nanoTime() + syncTimeoutNanos;
+        runWorkers(allowsInline ? (long) (intervalNanos * Experiment.inline) : -1);
+        long endNanos = startNanos + intervalNanos;
+        barrier.awaitParties(Math.min(endNanos, syncDeadlineNanos));
+        syncs.endWait();
+        barrier.awaitParties(endNanos);
+        workerThreads.forEach(WorkerThread::endCycle);
+
+        consensus.tryRunCycle();
         peerLoop.runQueuedTasks();
+        unsampledCycleCount.incrementAndGet();
+        return endNanos;
+    }
+
+    /** Runs the workers whose expected times fit into {@code inlineNanos} on this thread, after it has started the others. */
+    private void runWorkers(long inlineNanos) {
+        long nowNanos = System.nanoTime();
+        long remainingNanos = inlineNanos;
+        List<WorkerThread> inlineWorkers = new ArrayList<>();
+        for (WorkerThread thread : workerThreads) {
+            if (thread.beginCycle(nowNanos)) {
+                long expectedNanos = thread.getExpectedNanos();
+                if (expectedNanos <= remainingNanos) {
+                    remainingNanos -= expectedNanos;
+                    inlineWorkers.add(thread);
+                } else {
+                    thread.startRun();
+                }
+            }
+        }
+        inlineWorkers.forEach(thread -> peerLoop.runReleased(thread::runInline));
     }
 }

@@ -12,6 +12,7 @@ import io.sagaledger.server.timing.ThreadTimes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,13 +35,14 @@ public final class NodeThreads {
     public final Actor<ConsensusNode> consensus;
     public final List<Actor<ShardHost>> workers;
     public final Actor<PlacementAgent> placement;
-    public final ExecutorService wal;
+    public final Executor wal;
     public final ExecutorService storageWrites;
     public final BatchingExecutor storageReads;
 
-    private final CyclePolicy policy;
+    private final CycleInterval cycleInterval;
     private final CycleScheduler<ConsensusNode> cycles;
     private final ActorThread placementThread;
+    private final ExecutorService walPool;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
     private final ScheduledExecutorService blockingTimer;
@@ -48,16 +50,18 @@ public final class NodeThreads {
 
     public NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
-        policy = new CyclePolicy(batchIntervalNanos, workerCount);
+        cycleInterval = new CycleInterval(batchIntervalNanos);
         consensus = new Actor<>();
         workers = Stream.generate(
                         () -> new Actor<ShardHost>(nanos -> phases.recordDuration(Phase.GATEWAY_TO_WORKER, nanos)))
                 .limit(workerCount)
                 .toList();
-        cycles = new CycleScheduler<>(policy, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
+        cycles = new CycleScheduler<>(
+                cycleInterval::getNanos, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
         placement = new Actor<>();
-        placementThread = new ActorThread(placement, createThreadFactory("placement"), () -> 0, () -> false);
-        wal = createPool("wal", 1);
+        placementThread = new ActorThread(placement, createThreadFactory("placement"));
+        walPool = createPool("wal", 1);
+        wal = cycles.trackSyncs(walPool);
         storageWrites = createPool("storage-write", STORAGE_WRITE_THREADS);
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
         storageReads = new BatchingExecutor(storageReadPool);
@@ -69,7 +73,7 @@ public final class NodeThreads {
     public void startThreads() {
         cycles.startThreads();
         placementThread.startThread();
-        scheduleTask(USAGE_SAMPLE_INTERVAL, () -> cycles.applySample(cycles.takeSample()));
+        scheduleTask(USAGE_SAMPLE_INTERVAL, () -> cycleInterval.recordSample(cycles.takeSample()));
     }
 
     /** Returns the event loop for the peer sockets. The caller shuts it down after {@link #stopThreads}. */
@@ -78,15 +82,15 @@ public final class NodeThreads {
     }
 
     public long getBatchIntervalNanos() {
-        return policy.getIntervalNanos();
+        return cycleInterval.getNanos();
     }
 
     public long getBatchingDelayNanos() {
-        return policy.getBatchingDelayNanos();
+        return cycleInterval.getBatchingDelayNanos();
     }
 
     public double getUtilization() {
-        return policy.getUtilization();
+        return cycleInterval.getUtilization();
     }
 
     /** Repeats {@code task}, which must not block, on the timer thread. */
@@ -122,7 +126,7 @@ public final class NodeThreads {
         stopPool(blockingTimer);
         placementThread.stopThread();
         cycles.stopThreads();
-        for (ExecutorService pool : List.of(wal, storageWrites, storageReadPool)) {
+        for (ExecutorService pool : List.of(walPool, storageWrites, storageReadPool)) {
             stopPool(pool);
         }
     }

@@ -4,22 +4,23 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.sagaledger.transport.EventLoops;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event loop of the peer sockets. It belongs to whichever thread has acquired it, so that a {@link CycleThread} can read and
- * write sockets without waking the loop's own thread.
+ * The event loop of the peer sockets, whose reading and writing are two separate steps of a cycle. Its thread releases it while it runs a
+ * worker, and another thread may then be the event loop.
  */
 final class PeerLoop extends SingleThreadIoEventLoop {
-    private static final long ACQUIRE_RETRY_NANOS = 1_000_000;
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final AtomicReference<@Nullable Thread> owner = new AtomicReference<>();
     private final Runnable iteration;
     private final ThreadUsage usage = new ThreadUsage();
+    private final ReentrantLock ownerLock = new ReentrantLock();
+    private volatile @Nullable Thread owner;
 
-    /** The loop's own thread repeats {@code iteration}, without having acquired the loop. */
+    /** The loop's thread repeats {@code iteration}, which must call {@link #pollSockets} and {@link #runQueuedTasks}. */
     PeerLoop(ThreadFactory factory, Runnable iteration) {
         super(null, factory, EventLoops.createHandlerFactory());
         this.iteration = iteration;
@@ -27,47 +28,64 @@ final class PeerLoop extends SingleThreadIoEventLoop {
 
     @Override
     public boolean inEventLoop(Thread thread) {
-        return thread.equals(owner.get());
+        return thread.equals(owner);
     }
 
     @Override
     protected void run() {
-        usage.attachCurrentThread();
         acquireLoop();
+        usage.attachCurrentThread();
         ioHandler().initialize();
-        owner.set(null);
         while (!isShuttingDown()) {
             iteration.run();
         }
-        acquireLoop();
         do {
             ioHandler().prepareToDestroy();
         } while (!confirmShutdown());
     }
 
-    private void acquireLoop() {
-        while (!owner.compareAndSet(null, Thread.currentThread())) {
-            LockSupport.parkNanos(ACQUIRE_RETRY_NANOS);
+    /** Runs {@code action} on the loop's thread, which does not count as the event loop meanwhile. */
+    void runReleased(Runnable action) {
+        releaseLoop();
+        try {
+            action.run();
+        } finally {
+            acquireLoop();
         }
     }
 
-    /** Runs {@code action} as the loop's owner, or returns false if another thread owns the loop. */
-    boolean runIfFree(Runnable action) {
-        if (owner.compareAndSet(null, Thread.currentThread())) {
+    /** Runs {@code action} as the event loop, unless another thread is that. */
+    void runIfReleased(Runnable action) {
+        if (ownerLock.tryLock()) {
+            owner = Thread.currentThread();
             try {
                 action.run();
-                return true;
             } finally {
-                owner.set(null);
+                releaseLoop();
             }
         }
-        return false;
     }
 
-    /** Handles the ready sockets. It first waits up to {@code timeoutNanos} for a socket, a task or {@link #wakeThread}. */
-    void pollSockets(long timeoutNanos) {
+    private void acquireLoop() {
+        if (!ownerLock.tryLock()) {
+            wakeThread();
+            ownerLock.lock();
+        }
+        owner = Thread.currentThread();
+    }
+
+    private void releaseLoop() {
+        owner = null;
+        ownerLock.unlock();
+    }
+
+    /** Handles the ready sockets. Until {@code dueNanos} it first waits for a socket, a task or {@link #wakeThread}. Returns whether it could wait. */
+    boolean pollSockets(long dueNanos) {
+        long clockNanos = System.nanoTime();
         long nowNanos = ticker().nanoTime();
-        long waitNanos = Math.min(timeoutNanos, delayNanos(nowNanos));
+        long waitNanos = dueNanos <= clockNanos || hasTasks()
+                ? 0
+                : Math.min(Math.min(dueNanos, clockNanos + MAX_WAIT_NANOS) - clockNanos, delayNanos(nowNanos));
         ioHandler().run(new IoHandlerContext() {
             @Override
             public boolean canBlock() {
@@ -84,6 +102,7 @@ final class PeerLoop extends SingleThreadIoEventLoop {
                 return nowNanos + waitNanos;
             }
         });
+        return waitNanos > 0;
     }
 
     /** Runs the queued and due tasks, which write the queued frames. */
@@ -91,9 +110,11 @@ final class PeerLoop extends SingleThreadIoEventLoop {
         runAllTasks(Actor.MAX_BURST_NANOS);
     }
 
-    /** Thread-safe. */
+    /** Ends a wait in {@link #pollSockets}. Thread-safe. */
     void wakeThread() {
-        execute(() -> {});
+        if (!inEventLoop() && !isShuttingDown()) {
+            execute(() -> {});
+        }
     }
 
     ThreadUsage getUsage() {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 public enum ThreadKind {
     API(ThreadState.SENDING, "api-"),
     /** The workers, consensus and the peer sockets. */
-    CYCLE(ThreadState.SENDING, "cycle-", "worker-", "consensus-"),
+    CYCLE(ThreadState.SENDING, "cycle-", "worker-"),
     WAL(ThreadState.SYNCING, "wal"),
     STORAGE(ThreadState.SYNCING, "storage-"),
     APPROVAL(ThreadState.SENDING, "approval-"),

@@ -7,16 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ActorTest {
-    @ParameterizedTest
-    @ValueSource(longs = {0, 50_000})
-    void losesNoWakeupWithoutDeadline(long batchIntervalNanos) throws InterruptedException {
+    @Test
+    void losesNoWakeupWithoutDeadline() throws InterruptedException {
         Actor<int[]> actor = new Actor<>();
-        var thread = new ActorThread(actor, Thread::new, () -> batchIntervalNanos, () -> false);
+        var thread = new ActorThread(actor, Thread::new);
         thread.startThread();
         actor.start(new int[1], (_, _) -> Long.MAX_VALUE);
 
@@ -31,7 +28,7 @@ class ActorTest {
     @Test
     void refusesExternalInputAtLimitButKeepsInternalTasksInOrder() throws InterruptedException {
         Actor<List<String>> actor = new Actor<>();
-        var thread = new ActorThread(actor, Thread::new, () -> 0, () -> false);
+        var thread = new ActorThread(actor, Thread::new);
         thread.startThread();
 
         assertThat(actor.offerTask(log -> log.add("first"), 10, 10)).isTrue();

@@ -3,13 +3,18 @@ package io.sagaledger.server.thread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.transport.EventLoops;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,27 +22,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CycleSchedulerTest {
-    private static final long MILLISECOND = 1_000_000;
-    private static final CyclePolicy.Sample IDLE = new CyclePolicy.Sample(0.01, 0.1, 0.3);
-    private static final CyclePolicy.Sample SCARCE = new CyclePolicy.Sample(0.8, 0.1, 0.3);
-    private static final CyclePolicy.Sample SCARCE_AND_BUSY = new CyclePolicy.Sample(0.8, 0.5, 1.2);
+    private static final Duration SHORT_INTERVAL = Duration.ofMillis(2);
 
-    private final CyclePolicy policy = new CyclePolicy(MILLISECOND, 2);
+    /** No step of a cycle misses a deadline that follows from this interval. */
+    private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
+
     private final Actor<int[]> consensus = new Actor<>();
     private final List<Actor<int[]>> workers = List.of(new Actor<>(), new Actor<>());
     private final List<Actor<int[]>> actors = List.of(consensus, workers.getFirst(), workers.getLast());
+    private final AtomicInteger cycleCount = new AtomicInteger();
+    private volatile long intervalNanos = SHORT_INTERVAL.toNanos();
     private final CycleScheduler<int[]> scheduler = new CycleScheduler<>(
-            policy,
+            () -> intervalNanos,
             consensus,
-            _ -> {},
+            _ -> cycleCount.incrementAndGet(),
             workers,
             name -> Thread.ofPlatform().name(name, 0).daemon().factory());
-
-    @BeforeEach
-    void startThreads() {
-        scheduler.startThreads();
-        actors.forEach(actor -> actor.start(new int[1], (_, _) -> Long.MAX_VALUE));
-    }
 
     @AfterEach
     void stopThreads() throws InterruptedException {
@@ -48,65 +48,105 @@ class CycleSchedulerTest {
     }
 
     @Test
-    void runsCyclesOnlyWhileCoresAreScarceAndOnePerWorkerIfTheyAreBusy() {
-        applySamples(SCARCE);
-        assertThat(policy.getIntervalNanos()).isEqualTo(20 * MILLISECOND);
-        assertThat(policy.getBatchingDelayNanos()).isEqualTo(48 * MILLISECOND);
-        actors.forEach(actor -> waitForThread(actor, "cycle0"));
+    void writesOutputOfWorkerAndSyncInCycleThatReadTheirInput() {
+        intervalNanos = LONG_INTERVAL.toNanos();
+        var steps = new ConcurrentLinkedQueue<String>();
+        var written = new CountDownLatch(2);
+        Consumer<String> sendFrame =
+                source -> consensus.postTask(_ -> scheduler.getEventLoop().execute(() -> {
+                    steps.add(source + " in cycle " + cycleCount.get());
+                    written.countDown();
+                }));
+        Executor wal = scheduler.trackSyncs(Thread::startVirtualThread);
+        consensus.postTask(_ -> {
+            workers.getFirst().postTask(_ -> sendFrame.accept("proposal"));
+            wal.execute(() -> {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+                sendFrame.accept("acknowledgement");
+            });
+        });
 
-        applySamples(SCARCE_AND_BUSY);
-        waitForThread(workers.getFirst(), "cycle0");
-        waitForThread(workers.getLast(), "cycle1");
-        waitForThread(consensus, "cycle");
+        startThreads();
 
-        applySamples(IDLE);
-        assertThat(policy.getIntervalNanos()).isEqualTo(MILLISECOND);
-        assertThat(policy.getBatchingDelayNanos()).isZero();
-        waitForThread(consensus, "consensus");
-        workers.forEach(worker -> waitForThread(worker, "worker"));
+        assertThat(awaitLatch(written)).isTrue();
+        assertThat(steps).containsExactlyInAnyOrder("proposal in cycle 1", "acknowledgement in cycle 1");
     }
 
     @Test
-    void keepsIntervalShortWhileWaitsAreModerate() {
-        applySamples(SCARCE);
-        applySamples(new CyclePolicy.Sample(0.1, 0.3, 0.3));
+    void keepsCyclesRunningWhileSyncHangs() {
+        var release = new CompletableFuture<Boolean>();
+        Executor wal = scheduler.trackSyncs(Thread::startVirtualThread);
+        startThreads();
 
-        assertThat(policy.getIntervalNanos()).isBetween(5 * MILLISECOND, 10 * MILLISECOND);
+        consensus.postTask(_ -> wal.execute(release::join));
+
+        assertTasksRunInOrder(actors, 20);
+        release.complete(true);
+    }
+
+    @Test
+    void runsShortWorkerInlineAndLongOneOnItsOwnThread() {
+        startThreads();
+        waitForThread(workers.getFirst(), "cycle");
+
+        slowDownWorker(workers.getFirst());
+
+        waitForThread(workers.getLast(), "cycle");
+        waitForThread(workers.getFirst(), "cycle");
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsConsensusSocketsAndOtherWorkerRunningWhileWorkerHangsInCycle(boolean busy) {
-        applySamples(busy ? SCARCE_AND_BUSY : SCARCE);
+    @ValueSource(strings = {"cycle", "worker"})
+    void keepsConsensusSocketsAndOtherWorkerRunningWhileWorkerHangs(String threadPrefix) {
+        startThreads();
         var release = new CompletableFuture<Boolean>();
         boolean hung = false;
         while (!hung) {
-            var onSharedThread = new CompletableFuture<Boolean>();
+            if (threadPrefix.equals("worker")) {
+                slowDownWorker(workers.getFirst());
+            }
+            var onExpectedThread = new CompletableFuture<Boolean>();
             workers.getFirst().postTask(_ -> {
-                onSharedThread.complete(Thread.currentThread().getName().startsWith("cycle"));
-                if (onSharedThread.join()) {
+                onExpectedThread.complete(Thread.currentThread().getName().startsWith(threadPrefix));
+                if (onExpectedThread.join()) {
                     release.join();
                 }
             });
-            hung = onSharedThread.join();
+            hung = onExpectedThread.join();
         }
 
-        waitForThread(consensus, "consensus");
-        waitForThread(workers.getLast(), "worker");
-        scheduler.getEventLoop().submit(() -> {}).syncUninterruptibly();
         CompletableFuture<Integer> queued = workers.getFirst().postQuery(counter -> counter[0]);
-        waitForThread(consensus, "consensus");
+        assertTasksRunInOrder(List.of(consensus, workers.getLast()), 20);
+        scheduler.getEventLoop().submit(() -> {}).syncUninterruptibly();
         assertThat(queued).isNotDone();
 
         release.complete(true);
         actors.forEach(actor -> waitForThread(actor, "cycle"));
+        assertThat(queued).isCompletedWithValue(0);
     }
 
     @Test
-    void losesNoTaskOrWakeupWhileModeChanges() {
+    void keepsWorkersRunningWhileConsensusHangs() {
+        startThreads();
+        var started = new CompletableFuture<Boolean>();
+        var release = new CompletableFuture<Boolean>();
+        consensus.postTask(_ -> {
+            started.complete(true);
+            release.join();
+        });
+        started.join();
+
+        assertTasksRunInOrder(workers, 3);
+        release.complete(true);
+    }
+
+    @Test
+    void losesNoTaskOrWakeupWhileWorkersChangeThreads() {
+        startThreads();
         for (int round = 0; round < 100; round++) {
-            applySamples(List.of(SCARCE, IDLE, SCARCE_AND_BUSY, SCARCE, SCARCE_AND_BUSY, IDLE)
-                    .get(round % 6));
+            if (round % 25 == 0) {
+                workers.get(round % 2).postTask(_ -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50)));
+            }
             for (Actor<int[]> actor : actors) {
                 assertThat(actor.postQuery(counter -> counter[0]++).join()).isEqualTo(round);
             }
@@ -114,24 +154,52 @@ class CycleSchedulerTest {
     }
 
     @Test
-    void startsNextCycleAtOnceWhileTasksRemain() throws InterruptedException {
-        var slowPolicy = new CyclePolicy(MILLISECOND, 1);
-        IntStream.range(0, 100).forEach(_ -> slowPolicy.recordSample(SCARCE));
-        // With an interval between them, these cycles would exceed the test's timeout.
-        var remainingCycles = new CountDownLatch(10_000);
-        var thread = new CycleThread(slowPolicy, 0, Thread.ofPlatform().daemon().factory(), () -> {
-            remainingCycles.countDown();
-            return remainingCycles.getCount() > 0;
-        });
+    void continuesWorkerAtOnceWhileTasksRemain() {
+        intervalNanos = LONG_INTERVAL.toNanos();
+        // These tasks need five bursts. With an interval between those, they would exceed the timeout.
+        var remainingTasks = new CountDownLatch(50);
+        IntStream.range(0, 50)
+                .forEach(_ -> workers.getFirst().postTask(_ -> {
+                    LockSupport.parkNanos(Actor.MAX_BURST_NANOS / 10);
+                    remainingTasks.countDown();
+                }));
 
-        thread.startThread();
+        startThreads();
 
-        assertThat(remainingCycles.await(30, TimeUnit.SECONDS)).isTrue();
-        thread.stopThread();
+        assertThat(awaitLatch(remainingTasks)).isTrue();
     }
 
-    private void applySamples(CyclePolicy.Sample sample) {
-        IntStream.range(0, 100).forEach(_ -> scheduler.applySample(sample));
+    private void startThreads() {
+        actors.forEach(actor -> actor.start(new int[1], (_, _) -> Long.MAX_VALUE));
+        scheduler.startThreads();
+    }
+
+    private static boolean awaitLatch(CountDownLatch latch) {
+        try {
+            return latch.await(20, TimeUnit.SECONDS);
+        } catch (InterruptedException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    /** Runs long tasks until one has run on the worker's own thread. */
+    private static void slowDownWorker(Actor<?> worker) {
+        String threadName;
+        do {
+            threadName = worker.postQuery(_ -> {
+                        LockSupport.parkNanos(SHORT_INTERVAL.multipliedBy(4).toNanos());
+                        return Thread.currentThread().getName();
+                    })
+                    .join();
+        } while (!threadName.startsWith("worker"));
+    }
+
+    private static void assertTasksRunInOrder(List<Actor<int[]>> runningActors, int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            for (Actor<int[]> actor : runningActors) {
+                assertThat(actor.postQuery(counter -> counter[0]++).join()).isEqualTo(round);
+            }
+        }
     }
 
     private static void waitForThread(Actor<?> actor, String expectedPrefix) {

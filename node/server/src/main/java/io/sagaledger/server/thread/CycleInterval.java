@@ -1,0 +1,81 @@
+package io.sagaledger.server.thread;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the least time between two cycles. Most of a cycle's cost is fixed, so a node spends its whole latency budget as soon as that
+ * cost matters, and exceeds it only while its threads wait for a core (journal/fixed-costs.md).
+ */
+final class CycleInterval {
+    /** What a transfer may spend waiting for the next cycle, in all nodes together. */
+    static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
+
+    /** A transfer waits for half an interval about twelve times. */
+    private static final int INTERVALS_PER_TRANSFER = 6;
+
+    static final long BUDGET_INTERVAL_NANOS = LATENCY_BUDGET_NANOS / INTERVALS_PER_TRANSFER;
+    static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Cycles that take less than this part of a core need no batching. */
+    private static final double NEGLIGIBLE_CORES = 0.15;
+
+    /** Between these parts of the time in which a thread waits for a core, the interval grows to its maximum. Wakeups alone cause up to the first. */
+    private static final double MIN_SCARCE_WAIT = 0.1;
+
+    private static final double MAX_SCARCE_WAIT = 0.6;
+
+    /** Up to this interval, admission counts the wait for cycles as a part of the commit delay. */
+    private static final long LONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** A write waits for the cycles of its origin, its owner and a follower, and for a sync. */
+    private static final int INTERVALS_PER_COMMIT = 4;
+
+    /** The weight of the newest sample. */
+    private static final double SAMPLE_GAIN = 0.2;
+
+    /**
+     * What the threads did in one sampling period.
+     *
+     * @param cpuNanosPerCycle of all threads together
+     * @param waitFraction the longest time that one thread was runnable without a core, as a part of the period
+     * @param runFraction the CPU time of the busiest thread, likewise
+     */
+    record Sample(double cpuNanosPerCycle, double waitFraction, double runFraction) {}
+
+    private final long minimumNanos;
+    private double cpuNanosPerCycle;
+    private double waitFraction;
+    private volatile double utilization;
+    private volatile long intervalNanos;
+
+    CycleInterval(long minimumNanos) {
+        this.minimumNanos = minimumNanos;
+        intervalNanos = minimumNanos;
+    }
+
+    /** Must be called by one thread, about ten times per second. */
+    void recordSample(Sample sample) {
+        cpuNanosPerCycle += (sample.cpuNanosPerCycle() - cpuNanosPerCycle) * SAMPLE_GAIN;
+        waitFraction += (Math.min(1, sample.waitFraction()) - waitFraction) * SAMPLE_GAIN;
+        utilization = Math.min(1, (getUtilization() + sample.waitFraction() + sample.runFraction()) / 2);
+        Experiment.poll();
+        double scarcity = Math.clamp(
+                Experiment.growth * (waitFraction - MIN_SCARCE_WAIT) / (MAX_SCARCE_WAIT - MIN_SCARCE_WAIT), 0, 1);
+        double budgetNanos = Math.min(Experiment.interval * 1e6, cpuNanosPerCycle / NEGLIGIBLE_CORES);
+        intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
+    }
+
+    /** Returns the recent fraction of time in which the busiest thread had a core or waited for one. */
+    double getUtilization() {
+        return utilization;
+    }
+
+    /** Returns how much a long interval adds to a commit. Refusing work would hardly reduce it, so it is no sign of overload. */
+    long getBatchingDelayNanos() {
+        return INTERVALS_PER_COMMIT * Math.max(0, intervalNanos - LONG_INTERVAL_NANOS);
+    }
+
+    long getNanos() {
+        return intervalNanos;
+    }
+}
