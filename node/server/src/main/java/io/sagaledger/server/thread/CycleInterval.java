@@ -58,10 +58,8 @@ final class CycleInterval {
         cpuNanosPerCycle += (sample.cpuNanosPerCycle() - cpuNanosPerCycle) * SAMPLE_GAIN;
         waitFraction += (Math.min(1, sample.waitFraction()) - waitFraction) * SAMPLE_GAIN;
         utilization = Math.min(1, (getUtilization() + sample.waitFraction() + sample.runFraction()) / 2);
-        Experiment.poll();
-        double scarcity = Math.clamp(
-                Experiment.growth * (waitFraction - MIN_SCARCE_WAIT) / (MAX_SCARCE_WAIT - MIN_SCARCE_WAIT), 0, 1);
-        double budgetNanos = Math.min(Experiment.interval * 1e6, cpuNanosPerCycle / NEGLIGIBLE_CORES);
+        double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (MAX_SCARCE_WAIT - MIN_SCARCE_WAIT), 0, 1);
+        double budgetNanos = Math.min((double) BUDGET_INTERVAL_NANOS, cpuNanosPerCycle / NEGLIGIBLE_CORES);
         intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
     }
 

@@ -128,12 +128,14 @@ final class CycleScheduler<C> {
     /** Returns the earliest start of the next cycle. */
     private long runCycle(long startNanos, boolean allowsInline) {
         long intervalNanos = interval.getAsLong();
-        long syncTimeoutNanos = (long) (intervalNanos * Experiment.syncWait);
-        syncs.setTimeoutNanos(syncTimeoutNanos);
+        // Half of the cycle remains for the sockets and consensus. A longer wait would also cost more latency than it
+        // saves.
+        long workNanos = intervalNanos / 2;
+        syncs.setTimeoutNanos(workNanos);
         consensus.runTasksThen(flushLog);
 
-        long syncDeadlineNanos = System.nanoTime() + syncTimeoutNanos;
-        runWorkers(allowsInline ? (long) (intervalNanos * Experiment.inline) : -1);
+        long syncDeadlineNanos = System.nanoTime() + workNanos;
+        runWorkers(allowsInline ? workNanos : -1);
         long endNanos = startNanos + intervalNanos;
         barrier.awaitParties(Math.min(endNanos, syncDeadlineNanos));
         syncs.endWait();
