@@ -20,6 +20,7 @@
     <module>node/archive</module>
     <module>node/storage</module>
     <module>node/placement</module>
+    <module>node/relay</module>
     <module>node/transport</module>
     <module>node/gateway</module>
     <module>node/server</module>

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
       <artifactId>sagaledger-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

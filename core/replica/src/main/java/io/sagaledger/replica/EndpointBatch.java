@@ -1,40 +1,76 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
-import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One post to a participant's endpoint.
- *
- * @param leaseExpiryNanos gives any thread the monotonic time after which the post must not be sent, which each renewal of the lease defers
+ * Calls to one endpoint of a participant, whose owners had their leases when they sent them. The worker's thread ends a batch with exactly
+ * one call of {@link #onResponse} or {@link #onFailure}.
  */
-public record EndpointBatch(
-        int participantId, MachineSettings settings, int site, LongSupplier leaseExpiryNanos, List<Line> lines) {
-    /** A post is overdue after this time without a response. Its connection may be dead, so its calls are posted once more. */
-    public static final long REPEAT_DELAY_NANOS = 1_000_000_000;
+public interface EndpointBatch {
+    /** Selects the batches, of any workers, with which a batch may share a post. */
+    enum MergeGroup implements Coded {
+        NEW(0),
+        /** The notices of earlier owners, which the endpoint may have refused. */
+        INHERITED(1),
+        /** The endpoint has refused a post with one of the calls, so the batch is posted alone. */
+        NONE(2);
 
-    /** Why a post failed. */
-    public enum Failure {
-        /** The endpoint is unreachable or limits its load, so smaller posts would only add to that load. */
-        UNAVAILABLE,
-        /** One of the lines may be the cause. */
-        REFUSED
+        public static final CodeTable<MergeGroup> CODES = CodeTable.of(MergeGroup.class);
+
+        private final int code;
+
+        MergeGroup(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int getCode() {
+            return code;
+        }
     }
 
-    /** A call with the epoch that fences it. */
-    public record Line(EndpointCall call, long epoch) {}
+    /** Why a batch failed. */
+    enum Failure {
+        /** The endpoint or its relay is unreachable or limits its load, so smaller posts would only add to that load. */
+        UNAVAILABLE,
+        /** One of the calls may be the cause. */
+        REFUSED,
+        /** One of the calls may be the cause, or one of another batch in the same post. */
+        REFUSED_MERGED
+    }
 
     /**
-     * What a successful post means for one of its lines.
+     * What a response means for one call.
      *
      * @param answered false if the call must be repeated
      * @param write what the owner logs, with the operator's rights, if its epoch has not ended. It has no idempotency key.
      */
-    public record Outcome(boolean answered, @Nullable MachineRequest write) {
+    record Outcome(boolean answered, @Nullable MachineRequest write) {
         public static final Outcome UNANSWERED = new Outcome(false, null);
     }
+
+    MachineSettings getSettings();
+
+    MergeGroup getMergeGroup();
+
+    int getCallCount();
+
+    EndpointCall getCall(int index);
+
+    /** Returns the epoch that fences the call at {@code index}. */
+    long getEpoch(int index);
+
+    /** Has the calls sent once more, because the response is late. The batch stays open. */
+    void onOverdue();
+
+    /** Calls {@code outcomes} once for each index, in ascending order. */
+    void onResponse(IntFunction<Outcome> outcomes);
+
+    void onFailure(Failure failure);
 }

@@ -2,8 +2,6 @@ package io.sagaledger.replica;
 
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.replica.machine.MachineSettings;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The outputs of a shard worker. The server implements them with threads and sockets, and the simulator with events. No method
@@ -20,14 +18,7 @@ public interface HostEnvironment {
     /** Sends a frame to a worker, possibly of this node. A frame may be lost, delayed or reordered, but not duplicated. */
     void sendFrame(int node, int worker, byte[] frame);
 
-    /**
-     * Posts a batch and runs exactly one callback within a bounded time. If the participant has no endpoint any more, {@code onResponse}
-     * runs before this method returns.
-     */
-    void postCalls(
-            EndpointBatch batch,
-            Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Consumer<EndpointBatch.Failure> onFailure);
+    EndpointSender getEndpointSender();
 
     /** Reports, for timing only, that the owner of {@code shard} keeps commands for a later entry. */
     default void onEntryDeferred(int shard) {}

@@ -116,6 +116,7 @@ public final class Stubs {
             case "getNanoTime" -> nanoClock.getAsLong();
             case "getConsensus" -> consensus;
             case "getCapacity" -> capacity;
+            case "getEndpointSender" -> EndpointSender.NONE;
             default -> null;
         });
     }

@@ -123,8 +123,13 @@ public final class Node implements AutoCloseable {
                         timeMillis ->
                                 context.threads.consensus.postTask(consensus -> consensus.observeLogTime(timeMillis)),
                         monitoring.requestWindow,
-                        monitoring.latencies));
+                        monitoring.latencies),
+                context.relay);
         startTokenExchange();
+        context.relay.startRelay(
+                frames,
+                () -> !context.requests.isStopping() && monitoring.health.isReady(),
+                context.watchdog.addThread("relay"));
         replicas.startReplicas(storage, frames);
         monitoring.startMonitoring(storage, frames);
         context.threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);

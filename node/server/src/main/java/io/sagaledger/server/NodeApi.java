@@ -108,6 +108,7 @@ final class NodeApi {
                 context.logClock,
                 monitoring.health,
                 context.metrics,
+                context.relay.getStreams(),
                 threads.phases,
                 monitoring.requestWindow,
                 Stream.of(

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.gateway.ExtraRoute;
+import io.sagaledger.gateway.MessageStreams;
 import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.Settings;
@@ -35,6 +36,7 @@ final class NodeBackend implements Backend {
     private final LogClock logClock;
     private final HealthMonitor health;
     private final MetricRegistry metrics;
+    private final MessageStreams messageStreams;
     private final PhaseTimes phases;
     private final RequestWindow requestWindow;
     private final List<ExtraRoute> extraRoutes;
@@ -48,6 +50,7 @@ final class NodeBackend implements Backend {
             LogClock logClock,
             HealthMonitor health,
             MetricRegistry metrics,
+            MessageStreams messageStreams,
             PhaseTimes phases,
             RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
@@ -60,6 +63,7 @@ final class NodeBackend implements Backend {
         this.logClock = logClock;
         this.health = health;
         this.metrics = metrics;
+        this.messageStreams = messageStreams;
         this.phases = phases;
         this.requestWindow = requestWindow;
         this.extraRoutes = extraRoutes;
@@ -118,6 +122,11 @@ final class NodeBackend implements Backend {
     @Override
     public Map<Integer, RequestUsage> getRequestUsages() {
         return requestWindow.getUsages();
+    }
+
+    @Override
+    public MessageStreams getMessageStreams() {
+        return messageStreams;
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.adapter.NodeArchivePorts;
 import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.approval.NodeRelay;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.DivergenceMarkers;
@@ -57,6 +58,7 @@ final class NodeContext {
     final Membership membership;
     final NodeDescriptions descriptions;
     final ApprovalPoster approvals;
+    final NodeRelay relay;
     final AdmissionController admission;
     final RequestDispatcher requests;
     final OperatorTokenExchange operatorTokens;
@@ -114,6 +116,14 @@ final class NodeContext {
                 logClock::getWallTime);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
+        relay = new NodeRelay(
+                node,
+                new NodeRelay.NodeState(
+                        requests::getSettings, () -> membership.getMap().nodes(), logClock::getTimeMillis),
+                threads,
+                transport,
+                approvals,
+                resources.descriptors.endpointConnectionCount());
         auditLog = new DeferredAuditLog(supervisor.unrecordedActions, requests::executeRequest);
         operatorTokens = new OperatorTokenExchange(
                 node, requests::getSettings, descriptions::listNodes, this::sendControlMessage);

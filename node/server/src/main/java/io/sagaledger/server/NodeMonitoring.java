@@ -11,6 +11,7 @@ import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
+import io.sagaledger.server.metrics.ApprovalMetrics;
 import io.sagaledger.server.metrics.HealthMetrics;
 import io.sagaledger.server.metrics.LoadMetrics;
 import io.sagaledger.server.metrics.MetricRegistry;
@@ -90,7 +91,8 @@ final class NodeMonitoring {
         HealthMetrics.registerHealth(metrics, health);
         new ReplicaMetrics(metrics, health, context.logClock::getTimeMillis).registerMetrics();
         HealthMetrics.registerAudit(metrics, audit);
-        LoadMetrics.registerApprovals(metrics, context.approvals);
+        new ApprovalMetrics(metrics, context.relay, audit::ownsControlShard)
+                .registerMetrics(context.approvals::getConnectionCount);
         LoadMetrics.registerCycleInterval(metrics, threads::getBatchIntervalNanos);
         TimingMetrics.registerPhases(metrics, threads.phases, context.hops);
         TimingMetrics.registerThreads(metrics, threads.times);

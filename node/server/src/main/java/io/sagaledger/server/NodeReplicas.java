@@ -236,7 +236,7 @@ final class NodeReplicas {
                 resources.capacity,
                 frames,
                 context.entries,
-                context.approvals,
+                context.relay,
                 this::onSettings);
         Tuning tuning = config.tuning();
         for (int index = 0; index < threads.workers.size(); index++) {
@@ -260,7 +260,7 @@ final class NodeReplicas {
                                     Retention.createDefault(config.retentionHours()),
                                     resources.scratchSpace,
                                     resources.pageCopier),
-                            new WorkerEnvironment(index, worker, outputs)),
+                            new WorkerEnvironment(index, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();
                         context.admission.recordWorkerLoad(

@@ -20,7 +20,9 @@ public enum Lane {
     /** The cluster map and the moves of replicas. */
     PLACEMENT(6, ConnectionType.INTERACTIVE),
     /** The plan and the identity of a forced recovery. */
-    RECOVERY(7, ConnectionType.INTERACTIVE);
+    RECOVERY(7, ConnectionType.INTERACTIVE),
+    /** Approval requests and notices on their way to a relay, their results, and the relays' heartbeats. */
+    RELAY(8, ConnectionType.INTERACTIVE);
 
     private static final List<Lane> LANES_BY_CODE =
             Stream.of(values()).sorted(Comparator.comparingInt(Lane::getCode)).toList();

@@ -9,7 +9,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
-import io.sagaledger.engine.runtime.PaymentEnvironment;
+import io.sagaledger.engine.runtime.ApprovalSender;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Settings;
@@ -20,18 +20,17 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** After a forced recovery, the control shard can send settings that lack a participant of the receiving shard. */
 class SettingsReplacementTest {
     private final TestCluster cluster = new TestCluster();
-    private int participantId;
 
     @BeforeEach
     void createAccounts() {
-        participantId = cluster.createParticipant("bank", "https://bank.example/approvals")
-                .participantId();
+        cluster.createParticipant("bank", "https://bank.example/approvals");
         cluster.createAccount(PAYER, "bank", 100);
         cluster.createAccount(PAYEE, null, 0);
     }
@@ -51,14 +50,16 @@ class SettingsReplacementTest {
         cluster.submitRequest(createRequest("key", PAYEE, 1, false));
         replaceSettings();
         PaymentMachine machine = cluster.getOwner(0).machine;
-        var line = new EndpointBatch.Line(machine.listEndpointCalls().getFirst(), cluster.getEpoch());
         List<EndpointBatch.Outcome> outcomes = new ArrayList<>();
+        EndpointBatch batch = createProxy(EndpointBatch.class, (_, method, arguments) -> switch (method.getName()) {
+            case "getCall" -> machine.listEndpointCalls().getFirst();
+            case "getEpoch" -> cluster.getEpoch();
+            case "getSettings" -> machine.getSettings();
+            case "onResponse" -> outcomes.add((EndpointBatch.Outcome) ((IntFunction<?>) arguments[0]).apply(0));
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
 
-        createEnvironment()
-                .postCalls(
-                        new EndpointBatch(participantId, machine.getSettings(), 0, () -> Long.MAX_VALUE, List.of(line)),
-                        outcomeMapper -> outcomes.add(outcomeMapper.apply(line)),
-                        _ -> {});
+        createProxy(ApprovalSender.class, InvocationHandler::invokeDefault).sendBatch(batch, 0);
 
         assertThat(outcomes).containsExactly(EndpointBatch.Outcome.UNANSWERED);
     }
@@ -74,10 +75,7 @@ class SettingsReplacementTest {
     }
 
     /** Returns an environment whose abstract methods throw. */
-    private static PaymentEnvironment createEnvironment() {
-        return (PaymentEnvironment) Proxy.newProxyInstance(
-                PaymentEnvironment.class.getClassLoader(),
-                new Class<?>[] {PaymentEnvironment.class},
-                InvocationHandler::invokeDefault);
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

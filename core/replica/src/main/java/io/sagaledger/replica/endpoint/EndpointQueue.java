@@ -1,19 +1,19 @@
 package io.sagaledger.replica.endpoint;
 
 import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
-/** Batches, paces and retries the calls to one participant's endpoint. */
+/**
+ * Batches and retries one worker's calls to one endpoint. While the endpoint works, new calls leave at once, because a relay merges them
+ * with those of other workers and paces the posts. Repetitions, and all calls to a failing endpoint, are paced here.
+ */
 final class EndpointQueue {
     private static final long POST_INTERVAL_NANOS = 10_000_000;
 
@@ -25,6 +25,9 @@ final class EndpointQueue {
 
     /** With one more call, a post stays below 1 MiB, which is the default limit of common servers. */
     private static final int MAX_POST_BYTES = 960 << 10;
+
+    /** Beyond this many calls in unpaced batches, new calls are paced too. */
+    private static final int MAX_UNPACED_CALLS = 65_536;
 
     private static final int MAX_RECENT_POSTS = 32;
     private static final int MAX_OPEN_POSTS = 2 * MAX_RECENT_POSTS;
@@ -44,33 +47,92 @@ final class EndpointQueue {
 
     private static final int MIN_PURGE_SIZE = 4096;
 
-    private static final class Post {
-        final List<ScheduledCall> calls;
-        final long overdueNanos;
-        final boolean isPart;
+    private enum PostKind {
+        UNPACED,
+        PACED,
+        /** A part of a refused post. */
+        PART
+    }
 
-        Post(List<ScheduledCall> calls, long overdueNanos, boolean isPart) {
-            this.isPart = isPart;
+    private final class Post implements EndpointBatch {
+        final List<ScheduledCall> calls;
+        final long startNanos = context.getNowNanos();
+        final PostKind kind;
+        boolean isOverdue;
+
+        Post(List<ScheduledCall> calls, PostKind kind) {
             this.calls = calls;
-            this.overdueNanos = overdueNanos;
+            this.kind = kind;
+        }
+
+        @Override
+        public MachineSettings getSettings() {
+            return calls.getFirst().owner().getSettings();
+        }
+
+        @Override
+        public MergeGroup getMergeGroup() {
+            if (calls.getFirst().failureCount() == 0) {
+                return MergeGroup.NEW;
+            }
+            return calls.stream().anyMatch(ScheduledCall::wasRefused) ? MergeGroup.NONE : MergeGroup.INHERITED;
+        }
+
+        @Override
+        public int getCallCount() {
+            return calls.size();
+        }
+
+        @Override
+        public EndpointCall getCall(int index) {
+            return calls.get(index).call();
+        }
+
+        @Override
+        public long getEpoch(int index) {
+            return calls.get(index).owner().getEpoch();
+        }
+
+        @Override
+        public void onOverdue() {
+            repeatOverdueCalls(this);
+            scheduleFlush();
+        }
+
+        @Override
+        public void onResponse(IntFunction<Outcome> outcomes) {
+            recordResponse(this, outcomes);
+            scheduleFlush();
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            recordFailure(this, failure);
+            scheduleFlush();
         }
     }
 
+    // The state of EndpointScheduler.
+    boolean isReady;
+    boolean isResuming;
+    long timerNanos = Long.MAX_VALUE;
+
     private final HostContext context;
-    private final int participantId;
-    private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
+    private final EndpointScheduler scheduler;
+    private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>(2);
     private final ResumedCalls resumedCalls = new ResumedCalls();
     /** The parts of failed posts, which are posted without a delay unless {@code pacesSplitPosts} is set. */
-    private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>();
+    private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>(0);
 
     private int splitsSinceSuccess;
     /** Whether the endpoint has had no capacity for one of {@code splitPosts}. They are then paced like other posts, and precede them. */
     private boolean pacesSplitPosts;
 
-    /** The open posts that are not overdue, oldest first. */
-    private final ArrayDeque<Post> recentPosts = new ArrayDeque<>();
+    /** The open posts that are not overdue. This and the next count no unpaced batch. */
+    private int recentPostCount;
 
     private int openPostCount;
+    private int unpacedCallCount;
     private long nextPostNanos = Long.MIN_VALUE;
     /** 0 after a success. */
     private long backoffNanos;
@@ -90,9 +152,9 @@ final class EndpointQueue {
 
     private boolean lastPostHadNewCalls;
 
-    EndpointQueue(HostContext context, int participantId) {
+    EndpointQueue(HostContext context, EndpointScheduler scheduler) {
         this.context = context;
-        this.participantId = participantId;
+        this.scheduler = scheduler;
     }
 
     void addNewCall(ScheduledCall call) {
@@ -107,9 +169,24 @@ final class EndpointQueue {
         return !resumedCalls.isEmpty();
     }
 
-    /** Posts a batch if one is due, and returns when to call again. */
+    boolean isIdle() {
+        return !hasUnsentCalls() && openPostCount == 0 && unpacedCallCount == 0;
+    }
+
+    private boolean hasUnsentCalls() {
+        return getQueuedCount() > 0 || !splitPosts.isEmpty();
+    }
+
+    private void scheduleFlush() {
+        if (hasUnsentCalls()) {
+            scheduler.scheduleQueue(this);
+        }
+    }
+
+    /** Sends the batches that are due, and returns when to call again unless an open one ends first. */
     long flushCalls(int maxResumedCalls) {
-        repeatOverdueCalls();
+        resumedCalls.removeEmptyQueues();
+        sendUnpacedCalls();
         postSplitCalls();
         if (pacesSplitPosts) {
             return isWindowFull() ? Long.MAX_VALUE : getPostDueNanos();
@@ -133,14 +210,25 @@ final class EndpointQueue {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             }
             if (!calls.isEmpty()) {
-                postCalls(calls, false);
+                postCalls(calls, PostKind.PACED);
             }
         }
-        return getPostDueNanos();
+        return hasUnsentCalls() ? getPostDueNanos() : Long.MAX_VALUE;
+    }
+
+    private void sendUnpacedCalls() {
+        while (!newCalls.isEmpty() && backoffNanos == 0 && !pacesSplitPosts && unpacedCallCount < MAX_UNPACED_CALLS) {
+            List<ScheduledCall> calls = new ArrayList<>(Math.min(newCalls.size(), MAX_NEW_CALLS_PER_POST));
+            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES, calls);
+            if (calls.isEmpty()) {
+                return;
+            }
+            postCalls(calls, PostKind.UNPACED);
+        }
     }
 
     private boolean isWindowFull() {
-        return recentPosts.size() >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS;
+        return recentPostCount >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS;
     }
 
     private void postSplitCalls() {
@@ -153,7 +241,7 @@ final class EndpointQueue {
             half.forEach(resumedCalls::add);
             if (!calls.isEmpty()) {
                 nextPostNanos = pacesSplitPosts ? context.getNowNanos() + POST_INTERVAL_NANOS : nextPostNanos;
-                postCalls(calls, true);
+                postCalls(calls, PostKind.PART);
             }
         }
         pacesSplitPosts &= !splitPosts.isEmpty();
@@ -161,7 +249,7 @@ final class EndpointQueue {
 
     /** Repeats the calls of a failed post in smaller posts, unless the endpoint itself seems to fail. */
     private boolean trySplitPost(Post post) {
-        boolean overdue = !recentPosts.contains(post);
+        boolean overdue = post.isOverdue;
         List<ScheduledCall> calls = post.calls.stream()
                 .filter(call -> isNewestCopy(call, overdue))
                 .map(call -> call.withDuplicate(false))
@@ -187,13 +275,13 @@ final class EndpointQueue {
         return !postIsOverdue || call.duplicate();
     }
 
-    /** An overdue post stays open, because its endpoint may only be slow. The worker's ticks make this run often enough. */
-    private void repeatOverdueCalls() {
-        while (!recentPosts.isEmpty() && context.getNowNanos() >= recentPosts.getFirst().overdueNanos) {
-            for (ScheduledCall call : recentPosts.remove().calls) {
-                if (!call.duplicate()) {
-                    resumedCalls.add(call.withDuplicate(true));
-                }
+    /** An overdue post stays open, because its endpoint may only be slow. */
+    private void repeatOverdueCalls(Post post) {
+        post.isOverdue = true;
+        recentPostCount -= post.kind == PostKind.UNPACED ? 0 : 1;
+        for (ScheduledCall call : post.calls) {
+            if (!call.duplicate()) {
+                resumedCalls.add(call.withDuplicate(true));
             }
         }
     }
@@ -258,35 +346,33 @@ final class EndpointQueue {
         return byteCount;
     }
 
-    private void postCalls(List<ScheduledCall> calls, boolean isPart) {
-        Set<CallOwner> owners = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<EndpointBatch.Line> lines = new ArrayList<>(calls.size());
-        for (ScheduledCall call : calls) {
-            owners.add(call.owner());
-            lines.add(call.createLine());
-        }
-        LongSupplier leaseExpiryNanos = () ->
-                owners.stream().mapToLong(CallOwner::getLeaseExpiryNanos).min().orElseThrow();
-        openPostCount++;
-        MachineSettings settings = calls.getFirst().owner().getSettings();
-        var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
-        var post = new Post(calls, context.getNowNanos() + EndpointBatch.REPEAT_DELAY_NANOS, isPart);
-        recentPosts.add(post);
-        context.getEnvironment()
-                .postCalls(batch, outcomes -> onResponse(post, outcomes), failure -> onFailure(post, failure));
+    private void postCalls(List<ScheduledCall> calls, PostKind kind) {
+        var post = new Post(calls, kind);
+        countPost(post, 1);
+        scheduler.getSender().sendBatch(post, post.startNanos);
     }
 
-    private void endPost(Post post, Predicate<ScheduledCall> recordAnswer) {
-        openPostCount--;
-        boolean overdue = !recentPosts.remove(post);
-        for (ScheduledCall call : post.calls) {
-            if (!recordAnswer.test(call) && isNewestCopy(call, overdue)) {
+    private void countPost(Post post, int sign) {
+        if (post.kind == PostKind.UNPACED) {
+            unpacedCallCount += sign * post.calls.size();
+        } else {
+            openPostCount += sign;
+            recentPostCount += post.isOverdue ? 0 : sign;
+        }
+    }
+
+    /** Repeats the calls for whose index {@code recordAnswer} returns false. */
+    private void endPost(Post post, IntPredicate recordAnswer) {
+        countPost(post, -1);
+        for (int index = 0; index < post.calls.size(); index++) {
+            ScheduledCall call = post.calls.get(index);
+            if (!recordAnswer.test(index) && isNewestCopy(call, post.isOverdue)) {
                 resumedCalls.add(call.withDuplicate(false));
             }
         }
     }
 
-    private void onResponse(Post post, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
+    private void recordResponse(Post post, IntFunction<EndpointBatch.Outcome> outcomes) {
         backoffNanos = 0;
         splitsSinceSuccess = 0;
         resumedCallLimit =
@@ -294,14 +380,14 @@ final class EndpointQueue {
         if (post.calls.getFirst().isSuspect()) {
             suspectCallLimit = Math.max(suspectCallLimit, 2 * post.calls.size());
         }
-        endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
+        endPost(post, index -> post.calls.get(index).recordOutcome(outcomes.apply(index)));
     }
 
-    private void onFailure(Post post, EndpointBatch.Failure failure) {
+    private void recordFailure(Post post, EndpointBatch.Failure failure) {
         lastFailure = failure;
         if (failure == EndpointBatch.Failure.UNAVAILABLE) {
             // Among the other resumed calls, a part would rejoin the refused call from which it was separated.
-            boolean keepsPart = post.isPart && recentPosts.contains(post);
+            boolean keepsPart = post.kind == PostKind.PART && !post.isOverdue;
             endPost(post, _ -> keepsPart);
             if (keepsPart) {
                 splitPosts.addFirst(post.calls);
@@ -311,7 +397,8 @@ final class EndpointQueue {
             return;
         }
         boolean hadSuspects = post.calls.getFirst().isSuspect();
-        post.calls.replaceAll(call -> call.withFailure(post.calls.size() == 1));
+        boolean wasAlone = post.calls.size() == 1 && failure == EndpointBatch.Failure.REFUSED;
+        post.calls.replaceAll(call -> call.withFailure(wasAlone));
         if (trySplitPost(post)) {
             return;
         }
@@ -327,7 +414,7 @@ final class EndpointQueue {
 
     private void increaseBackoff(Post post) {
         // Concurrent posts that fail together count as one failure.
-        if (post.overdueNanos - EndpointBatch.REPEAT_DELAY_NANOS > lastFailureNanos || backoffNanos == 0) {
+        if (post.startNanos > lastFailureNanos || backoffNanos == 0) {
             lastFailureNanos = context.getNowNanos();
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         }

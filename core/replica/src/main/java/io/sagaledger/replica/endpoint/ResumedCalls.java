@@ -45,6 +45,9 @@ final class ResumedCalls {
     }
 
     int size() {
+        if (queuesByFailureCount.isEmpty()) {
+            return 0;
+        }
         int callCount = 0;
         for (ArrayDeque<ScheduledCall> queue : getQueues()) {
             callCount += queue.size();
@@ -54,6 +57,13 @@ final class ResumedCalls {
 
     boolean isEmpty() {
         return size() == 0;
+    }
+
+    /** Makes {@link #size} cheap again after the endpoint has recovered. */
+    void removeEmptyQueues() {
+        if (!queuesByFailureCount.isEmpty()) {
+            getQueues().removeIf(ArrayDeque::isEmpty);
+        }
     }
 
     void removeObsoleteCalls() {

@@ -8,16 +8,17 @@ import io.sagaledger.replica.machine.EndpointCall;
  *
  * @param duplicate whether an overdue post also has this call
  * @param failureCount the weighted number of failed posts with this call, up to {@link #MAX_FAILURE_COUNT}
+ * @param wasRefused false if {@code failureCount} only stands for what an earlier owner may have seen
  */
-record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int failureCount) {
+record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int failureCount, boolean wasRefused) {
     static final int MAX_FAILURE_COUNT = 30;
 
     ScheduledCall(CallOwner owner, EndpointCall call) {
-        this(owner, call, false, 0);
+        this(owner, call, false, 0, false);
     }
 
     ScheduledCall withDuplicate(boolean isDuplicate) {
-        return new ScheduledCall(owner, call, isDuplicate, failureCount);
+        return new ScheduledCall(owner, call, isDuplicate, failureCount, wasRefused);
     }
 
     /** A call that fails alone is probably the cause, so it counts for more failures than halving the largest post takes. */
@@ -26,16 +27,13 @@ record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int 
                 owner,
                 call,
                 duplicate,
-                Math.min(failureCount + (wasAlone ? MAX_FAILURE_COUNT / 2 : 1), MAX_FAILURE_COUNT));
+                Math.min(failureCount + (wasAlone ? MAX_FAILURE_COUNT / 2 : 1), MAX_FAILURE_COUNT),
+                true);
     }
 
     /** Returns whether this call is probably the cause of its failures. */
     boolean isSuspect() {
         return failureCount >= MAX_FAILURE_COUNT / 2;
-    }
-
-    EndpointBatch.Line createLine() {
-        return new EndpointBatch.Line(call, owner.getEpoch());
     }
 
     boolean isObsolete() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.Topology;
@@ -12,10 +13,11 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,8 +29,6 @@ import org.opentest4j.MultipleFailuresError;
 
 class EndpointQueueTest {
     private static final int UNANSWERED_NUMBER = Integer.MAX_VALUE;
-
-    private static final long LEASE_NANOS = 400_000_000;
 
     private record Call(int participantId, int number, int getEndpointIndex, int estimateBytes)
             implements EndpointCall {
@@ -42,11 +42,35 @@ class EndpointQueueTest {
         }
     }
 
-    private record Post(
-            EndpointBatch batch,
-            Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Consumer<EndpointBatch.Failure> onFailure) {}
+    /** Each batch is a post of its own, and overdue after 1 s. */
+    private final class Post {
+        final EndpointBatch batch;
+        final EndpointBatch.MergeGroup group;
+        final long overdueNanos = nowNanos + 1_000_000_000;
 
+        Post(EndpointBatch batch) {
+            this.batch = batch;
+            group = batch.getMergeGroup();
+        }
+
+        List<EndpointCall> listCalls() {
+            return IntStream.range(0, batch.getCallCount())
+                    .mapToObj(batch::getCall)
+                    .toList();
+        }
+
+        void answer(Function<EndpointCall, EndpointBatch.Outcome> outcomes) {
+            recentPosts.remove(this);
+            batch.onResponse(index -> outcomes.apply(batch.getCall(index)));
+        }
+
+        void fail(EndpointBatch.Failure failure) {
+            recentPosts.remove(this);
+            batch.onFailure(failure);
+        }
+    }
+
+    private final SequencedSet<Post> recentPosts = new LinkedHashSet<>();
     private final List<Post> posts = new ArrayList<>();
     /** Exceptions to {@link #serveRefusingNegativeNumbers}. */
     private final List<EndpointCall> acceptedCalls = new ArrayList<>();
@@ -54,22 +78,25 @@ class EndpointQueueTest {
     private long nowNanos;
     private int writeCount;
 
-    @SuppressWarnings("unchecked")
-    private final HostEnvironment environment =
-            Stubs.createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
-                case "getNanoTime" -> nowNanos;
-                case "postCalls" ->
-                    posts.add(new Post(
-                            (EndpointBatch) arguments[0],
-                            (Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>>) arguments[1],
-                            (Consumer<EndpointBatch.Failure>) arguments[2]));
-                default -> null;
-            });
+    private MachineRequest offlineAnswer;
+
+    private final EndpointSender sender = Stubs.createStub(EndpointSender.class, (method, arguments) -> {
+        if (method.equals("sendBatch")) {
+            posts.add(new Post((EndpointBatch) arguments[0]));
+            recentPosts.add(posts.getLast());
+        }
+        return method.equals("findOfflineAnswer") ? offlineAnswer : null;
+    });
+
+    private final HostEnvironment environment = Stubs.createStub(HostEnvironment.class, (method, _) -> switch (method) {
+        case "getNanoTime" -> nowNanos;
+        case "getEndpointSender" -> sender;
+        default -> null;
+    });
 
     private final CallOwner owner = Stubs.createStub(CallOwner.class, (method, _) -> switch (method) {
         case "isActive", "hasLease", "isPending" -> true;
         case "getEpoch" -> Long.MAX_VALUE;
-        case "getLeaseExpiryNanos" -> nowNanos + LEASE_NANOS;
         case "addInternalWrite" -> writeCount++;
         default -> null;
     });
@@ -86,17 +113,47 @@ class EndpointQueueTest {
         advanceTime(8_000);
         assertThat(posts).hasSize(2);
         MachineRequest write = Stubs.createStub(MachineRequest.class, (_, _) -> null);
-        posts.getFirst().onResponse().accept(_ -> new EndpointBatch.Outcome(true, write));
+        posts.getFirst().answer(_ -> new EndpointBatch.Outcome(true, write));
 
         assertThat(writeCount).isEqualTo(1);
     }
 
     @Test
-    void extendsTheLeaseOfAPostWhileItsConnectionOpens() {
+    void answersOnlyNewCallsToAnOfflineEndpointWithoutSendingThem() {
+        offlineAnswer = Stubs.createStub(MachineRequest.class, (_, _) -> null);
         scheduler.addNewCall(owner, new Call(1, 0));
-        advanceTime(700);
+        scheduler.resumeCalls(owner, List.of(new Call(1, 1)));
+        advanceTime(100);
 
-        assertThat(posts.getFirst().batch().leaseExpiryNanos().getAsLong()).isEqualTo(nowNanos + LEASE_NANOS);
+        assertThat(writeCount).isEqualTo(1);
+        assertThat(posts).flatMap(Post::listCalls).containsExactly(new Call(1, 1));
+    }
+
+    @Test
+    void needsNoTimerWhileBatchesAreOpenAndSendsNewCallsMeanwhile() {
+        for (int round = 0; round < 100; round++) {
+            IntStream.range(0, 100).forEach(participant -> scheduler.addNewCall(owner, new Call(participant, 0)));
+            advanceTime(5);
+        }
+
+        assertThat(posts).hasSize(10_000);
+        assertThat(scheduler.flushCalls()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void hasOnlyRefusedCallsPostedAlone() {
+        scheduler.resumeCalls(owner, List.of(new Call(1, -1)));
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(1);
+        posts.getFirst().fail(EndpointBatch.Failure.REFUSED_MERGED);
+        advanceTime(100);
+
+        assertThat(posts)
+                .map(post -> post.group)
+                .containsExactly(
+                        EndpointBatch.MergeGroup.NEW,
+                        EndpointBatch.MergeGroup.INHERITED,
+                        EndpointBatch.MergeGroup.NONE);
     }
 
     @ParameterizedTest
@@ -104,10 +161,10 @@ class EndpointQueueTest {
     void queuesACallOnceWhenBothOfItsPostsFail(EndpointBatch.Failure failure) {
         scheduler.addNewCall(owner, new Call(1, 0));
         advanceTime(2_000);
-        posts.forEach(post -> post.onFailure().accept(failure));
+        posts.forEach(post -> post.fail(failure));
         advanceTime(500);
 
-        assertThat(posts).hasSize(3).allMatch(post -> post.batch().lines().size() == 1);
+        assertThat(posts).hasSize(3).allMatch(post -> post.listCalls().size() == 1);
     }
 
     @Test
@@ -117,7 +174,7 @@ class EndpointQueueTest {
             advanceTime(50);
         }
 
-        assertThat(posts).hasSize(64);
+        assertThat(posts).as("each new call, and a window of repetitions").hasSize(200 + 64);
     }
 
     @Test
@@ -129,8 +186,8 @@ class EndpointQueueTest {
         advanceTime(500);
 
         assertThat(posts)
-                .allMatch(post -> post.batch().lines().size() * 20_000 < 1 << 20)
-                .flatMap(post -> post.batch().lines())
+                .allMatch(post -> post.listCalls().size() * 20_000 < 1 << 20)
+                .flatMap(post -> post.listCalls())
                 .hasSize(400);
     }
 
@@ -143,9 +200,7 @@ class EndpointQueueTest {
         scheduler.addNewCall(owner, new Call(1, 0));
         advanceTime(1);
 
-        assertThat(posts.getLast().batch().lines())
-                .map(EndpointBatch.Line::call)
-                .containsExactly(new Call(1, 0));
+        assertThat(posts.getLast().listCalls()).containsExactly(new Call(1, 0));
     }
 
     @Test
@@ -227,10 +282,10 @@ class EndpointQueueTest {
                     continue;
                 }
                 if (listNumbers(post).stream().anyMatch(number -> number < 0)) {
-                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                    post.fail(EndpointBatch.Failure.REFUSED);
                 } else {
                     listNumbers(post).forEach(undeliveredMillis::remove);
-                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                    post.answer(_ -> new EndpointBatch.Outcome(true, null));
                 }
             }
 
@@ -271,15 +326,15 @@ class EndpointQueueTest {
             tokenCount = Math.min(burstCount, tokenCount + postsPerSecond / 1_000.0);
             for (Post post : posts) {
                 if (tokenCount < 1) {
-                    post.onFailure().accept(EndpointBatch.Failure.UNAVAILABLE);
+                    post.fail(EndpointBatch.Failure.UNAVAILABLE);
                     continue;
                 }
                 tokenCount--;
                 if (listNumbers(post).stream().anyMatch(number -> number < 0)) {
-                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                    post.fail(EndpointBatch.Failure.REFUSED);
                 } else {
                     listNumbers(post).forEach(undeliveredMillis::remove);
-                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                    post.answer(_ -> new EndpointBatch.Outcome(true, null));
                 }
             }
             posts.clear();
@@ -293,9 +348,7 @@ class EndpointQueueTest {
     }
 
     private static List<Integer> listNumbers(Post post) {
-        return post.batch().lines().stream()
-                .map(line -> ((Call) line.call()).number())
-                .toList();
+        return post.listCalls().stream().map(call -> ((Call) call).number()).toList();
     }
 
     @ParameterizedTest
@@ -310,11 +363,11 @@ class EndpointQueueTest {
             advanceTime(1);
             for (Post post : posts) {
                 if (millis - lastSuccessMillis < minIntervalMillis) {
-                    post.onFailure().accept(EndpointBatch.Failure.UNAVAILABLE);
+                    post.fail(EndpointBatch.Failure.UNAVAILABLE);
                 } else {
                     lastSuccessMillis = millis;
-                    deliveredCount += post.batch().lines().size();
-                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                    deliveredCount += post.listCalls().size();
+                    post.answer(_ -> new EndpointBatch.Outcome(true, null));
                 }
             }
             posts.clear();
@@ -370,7 +423,7 @@ class EndpointQueueTest {
         for (int millis = 0; millis < 10_000; millis++) {
             advanceTime(1);
             postCount += posts.size();
-            posts.forEach(post -> post.onFailure().accept(EndpointBatch.Failure.REFUSED));
+            posts.forEach(post -> post.fail(EndpointBatch.Failure.REFUSED));
             posts.clear();
         }
 
@@ -386,10 +439,10 @@ class EndpointQueueTest {
         for (int millis = 0; millis < 500; millis++) {
             advanceTime(1);
             for (Post post : posts) {
-                if (post.batch().lines().stream().anyMatch(line -> line.call().equals(failedCall))) {
-                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                if (post.listCalls().stream().anyMatch(call -> call.equals(failedCall))) {
+                    post.fail(EndpointBatch.Failure.REFUSED);
                 } else {
-                    post.onResponse().accept(_ -> EndpointBatch.Outcome.UNANSWERED);
+                    post.answer(_ -> EndpointBatch.Outcome.UNANSWERED);
                 }
             }
             posts.clear();
@@ -404,16 +457,12 @@ class EndpointQueueTest {
         for (int millis = 0; millis < durationMillis; millis++) {
             advanceTime(1);
             for (Post post : posts) {
-                var calls = post.batch().lines().stream()
-                        .map(EndpointBatch.Line::call)
-                        .toList();
+                var calls = post.listCalls();
                 if (calls.stream().anyMatch(call -> ((Call) call).number() < 0 && !acceptedCalls.contains(call))) {
-                    post.onFailure().accept(EndpointBatch.Failure.REFUSED);
+                    post.fail(EndpointBatch.Failure.REFUSED);
                 } else {
                     deliveredCalls.addAll(calls);
-                    post.onResponse()
-                            .accept(line -> new EndpointBatch.Outcome(
-                                    ((Call) line.call()).number() != UNANSWERED_NUMBER, null));
+                    post.answer(call -> new EndpointBatch.Outcome(((Call) call).number() != UNANSWERED_NUMBER, null));
                 }
             }
             posts.clear();
@@ -432,10 +481,10 @@ class EndpointQueueTest {
             advanceTime(1);
             for (Post post : posts) {
                 if (millis < 60_000) {
-                    post.onFailure().accept(failure);
+                    post.fail(failure);
                 } else {
-                    deliveredCount += post.batch().lines().size();
-                    post.onResponse().accept(_ -> new EndpointBatch.Outcome(true, null));
+                    deliveredCount += post.listCalls().size();
+                    post.answer(_ -> new EndpointBatch.Outcome(true, null));
                 }
             }
             posts.clear();
@@ -448,6 +497,9 @@ class EndpointQueueTest {
         for (int step = 0; step < millis; step++) {
             nowNanos += 1_000_000;
             context.readClock();
+            while (!recentPosts.isEmpty() && recentPosts.getFirst().overdueNanos <= nowNanos) {
+                recentPosts.removeFirst().batch.onOverdue();
+            }
             scheduler.flushCalls();
         }
     }

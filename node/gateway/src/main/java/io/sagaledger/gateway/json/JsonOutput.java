@@ -122,7 +122,7 @@ public final class JsonOutput {
         });
     }
 
-    void writeParticipant(byte[] prefix, int participantId) {
+    public void writeParticipant(byte[] prefix, int participantId) {
         writeTemplate(prefix);
         writeTemplate(participantNames.getValue(participantId));
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.server.adapter;
 
 import io.sagaledger.server.admission.AdmissionController;
+import io.sagaledger.server.approval.NodeRelay;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.timing.HopTimer;
@@ -25,6 +26,7 @@ public final class FrameDispatcher implements FrameReceiver {
     private final NodeStorage storage;
     private final AdmissionController admission;
     private final ControlDispatcher control;
+    private final NodeRelay relay;
     /** Client requests share the actors' queues, but take none of the frames' memory. */
     private final Map<Actor<?>, AtomicLong> queuedBytesByActor = new ConcurrentHashMap<>();
 
@@ -38,7 +40,9 @@ public final class FrameDispatcher implements FrameReceiver {
             NodeThreads threads,
             NodeStorage storage,
             AdmissionController admission,
-            ControlDispatcher control) {
+            ControlDispatcher control,
+            NodeRelay relay) {
+        this.relay = relay;
         this.control = control;
         this.node = node;
         this.transport = transport;
@@ -69,6 +73,7 @@ public final class FrameDispatcher implements FrameReceiver {
             case RECOVERY ->
                 queueFrame(
                         threads.placement, payload, agent -> agent.getRecovery().onFrame(sourceNode, payload));
+            case RELAY -> relay.dispatchFrame(sourceNode, worker, payload, this::queueFrame);
             case STORAGE -> storage.onFrame(sourceNode, payload);
         }
     }

@@ -1,17 +1,21 @@
 package io.sagaledger.server.approval;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.LedgerJson;
+import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferKind;
+import io.sagaledger.relay.LineEncoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -22,8 +26,8 @@ import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Encodes and signs approval posts. Confined to one thread. */
-final class ApprovalCodec {
+/** Encodes the lines of one worker, and signs posts. */
+final class ApprovalCodec implements LineEncoder {
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
 
     private static final byte[][] REQUEST_STARTS = Arrays.stream(ApprovalRole.values())
@@ -35,6 +39,8 @@ final class ApprovalCodec {
     private static final byte[] SITE = JsonOutput.encodeTemplate(",'site':");
     private static final byte[] PAYER = JsonOutput.encodeTemplate(",'payer':");
     private static final byte[] PAYEE = JsonOutput.encodeTemplate(",'payee':");
+    private static final byte[] PAYER_PARTICIPANT = JsonOutput.encodeTemplate(",'payer_participant':");
+    private static final byte[] PAYEE_PARTICIPANT = JsonOutput.encodeTemplate(",'payee_participant':");
     private static final byte[] AMOUNT = JsonOutput.encodeTemplate(",'amount':");
     private static final byte[] DEADLINE = JsonOutput.encodeTemplate(",'deadline':");
     private static final byte[] CURRENCY = JsonOutput.encodeTemplate(",'currency':");
@@ -49,31 +55,40 @@ final class ApprovalCodec {
     private static final byte[][] KINDS = LedgerJson.encodeTemplates(",'kind':'%s'", TransferKind.values());
     private static final byte[][] REASONS = LedgerJson.encodeTemplates(",'reason':'%s'", Reason.values());
 
-    private final JsonOutput output = new JsonOutput();
+    private Settings settings = Settings.EMPTY;
+    private final JsonOutput output = new JsonOutput(new ParticipantNames(() -> settings));
+    private final ByteBuf line = Unpooled.buffer();
+    private final String site;
+
+    /** {@code site} is that of the owners, wherever the relay is. */
+    ApprovalCodec(int site) {
+        this.site = NodeIds.formatSite(site);
+    }
 
     private static byte[] encodeLineStart(String type) {
         return JsonOutput.encodeTemplate("{'type':'" + type + "','transfer_id':");
     }
 
-    void encodeBody(ApprovalBatch batch, ByteBuf body) {
-        String site = NodeIds.formatSite(batch.site());
-        for (ApprovalBatch.Line line : batch.lines()) {
-            output.appendLine(body, _ -> writeLine(line, site));
-        }
+    @Override
+    public void writeLine(ApprovalTask task, long epoch, Settings ownerSettings, ByteWriter writer) {
+        settings = ownerSettings;
+        output.appendLine(line.clear(), _ -> writeFields(task, epoch));
+        writer.writeBytes(line.array(), line.arrayOffset(), line.readableBytes());
     }
 
-    private void writeLine(ApprovalBatch.Line line, String site) throws IOException {
-        ApprovalTask task = line.task();
+    private void writeFields(ApprovalTask task, long epoch) throws IOException {
         byte[] lineStart = switch (task.type()) {
             case REQUEST -> REQUEST_STARTS[task.role().getCode()];
             case CANCEL_NOTICE -> CANCEL_START;
             case CREDIT_NOTICE -> CREDITED_START;
         };
         output.writeTransferId(lineStart, task.id());
-        output.writeNumber(EPOCH, line.epoch());
+        output.writeNumber(EPOCH, epoch);
         output.writeString(SITE, site);
         output.writeNumber(PAYER, task.payer());
         output.writeNumber(PAYEE, task.payee());
+        output.writeParticipant(PAYER_PARTICIPANT, task.payerParticipantId());
+        output.writeParticipant(PAYEE_PARTICIPANT, task.payeeParticipantId());
         output.writeNumber(AMOUNT, task.amount());
         output.writeTime(DEADLINE, task.deadlineMillis());
         if (task.description() != null) {

@@ -2,7 +2,7 @@ package io.sagaledger.server.approval;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -23,19 +23,19 @@ import io.netty.resolver.AddressResolver;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
-import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.gateway.http.BoundedHeadersFactory;
-import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.relay.Post;
 import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** The connections to one participant's approval URL. All methods run on the poster's event loop. */
+/** The connections to one participant's approval URL. All methods run on one event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches the post's result, at the latest as a timeout.
 final class Endpoint {
     static final int MAX_RESPONSE_BYTES = 2 << 20;
@@ -48,10 +48,10 @@ final class Endpoint {
     private static final int CONNECT_TIMEOUT_MILLIS = 800;
     /** An endpoint that does not read must not keep a descriptor for which another waits. */
     private static final int CLOSE_TIMEOUT_MILLIS = 10;
-    /** Ends just before the owner repeats the post's lines, so that they use a new connection and the next address. */
-    private static final long SUSPICION_DELAY_NANOS = EndpointBatch.REPEAT_DELAY_NANOS * 9 / 10;
-    /** The buffers of TLS and HTTP. */
-    private static final int CONNECTION_BYTES = 64 << 10;
+    /** The buffers of HTTP. */
+    private static final int CONNECTION_BYTES = 4 << 10;
+
+    private static final int TLS_ENGINE_BYTES = 48 << 10;
     /** A request body exists in plain text and encrypted. */
     private static final int BODY_COPY_COUNT = 2;
 
@@ -60,9 +60,9 @@ final class Endpoint {
     private record Origin(InetSocketAddress address, long poolGeneration) {}
 
     /** The only failure that says nothing against the connection. */
-    private static final class LeaseExpiredException extends EndpointUnavailableException {
-        LeaseExpiredException() {
-            super("the lease expired before the request was written");
+    private static final class LinesExpiredException extends PostFailedException {
+        LinesExpiredException() {
+            super(Post.Status.UNAVAILABLE, "the lines expired before the request was written");
         }
     }
 
@@ -70,7 +70,6 @@ final class Endpoint {
     private final boolean secure;
     private final InetSocketAddress address;
     private final SslContext sslContext;
-    private final ApprovalCodec codec;
     private final InstantSource clock;
     private final EventLoop eventLoop;
     private final Bootstrap bootstrap;
@@ -88,13 +87,11 @@ final class Endpoint {
             EventLoop eventLoop,
             SslContext sslContext,
             AddressResolver<InetSocketAddress> resolver,
-            ApprovalCodec codec,
             ConnectionBudget budget,
             InstantSource clock) {
         this.clock = clock;
         this.eventLoop = eventLoop;
         this.budget = budget;
-        this.codec = codec;
         this.url = url;
         this.sslContext = sslContext;
         secure = HttpScheme.HTTPS.name().contentEqualsIgnoreCase(url.getScheme());
@@ -160,8 +157,10 @@ final class Endpoint {
     }
 
     private void acquireConnection(ApprovalPost post) {
-        long suspicionNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;
-        for (Channel channel = idleChannels.pollLast(); channel != null; channel = idleChannels.pollLast()) {
+        // This ends just before the owners repeat the lines, so that those use a new connection and the next address.
+        long suspicionNanos = System.nanoTime() + post.request().repeatDelayNanos() * 9 / 10;
+        while (!idleChannels.isEmpty() && !post.request().isProbe()) {
+            Channel channel = idleChannels.removeLast();
             if (budget.removeIdleChannel(channel)
                     && channel.isActive()
                     && channel.attr(ORIGIN).get().poolGeneration() == poolGeneration) {
@@ -190,7 +189,7 @@ final class Endpoint {
                 // Netty closes the socket after this listener, so the next connection waits for a later task.
                 eventLoop.execute(budget::releaseDescriptor);
                 addresses.recordFailure(target);
-                post.recordUnavailable(connected.cause().toString());
+                post.recordUnreachable(connected.cause().toString());
             }
         });
     }
@@ -213,13 +212,13 @@ final class Endpoint {
                 () -> suspectConnection(origin), suspicionNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         post.result().whenComplete((_, failure) -> {
             timer.cancel(false);
-            releaseChannel(channel, failure == null || failure instanceof LeaseExpiredException);
+            releaseChannel(channel, failure == null || failure instanceof LinesExpiredException);
         });
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls == null) {
             writeRequest(channel, post);
         } else {
-            // A write during the TLS handshake would be buffered past its lease check.
+            // A write during the TLS handshake would be buffered past its deadline.
             runOnSuccess(tls.handshakeFuture(), post, _ -> writeRequest(channel, post));
         }
     }
@@ -229,7 +228,7 @@ final class Endpoint {
             if (step.isSuccess()) {
                 nextStep.accept(step.getNow());
             } else {
-                post.recordUnavailable(step.cause().toString());
+                post.recordUnreachable(step.cause().toString());
             }
         });
     }
@@ -250,30 +249,34 @@ final class Endpoint {
             post.recordUnavailable("the connection closed before the request");
             return;
         }
-        if (!post.reserveOrFail(
-                CONNECTION_BYTES + (long) BODY_COPY_COUNT * post.batch().estimateBytes())) {
+        if (post.request().isProbe()) {
+            post.result().complete(Map.of());
             return;
         }
-        FullHttpRequest request = createRequest(post.batch(), channel.alloc());
-        if (System.nanoTime() >= post.batch().leaseExpiryNanos().getAsLong()) {
-            request.release();
+        long bodyBytes = post.request().body().capacity();
+        if (!post.memory()
+                .tryReserve(CONNECTION_BYTES + (secure ? TLS_ENGINE_BYTES : 0) + BODY_COPY_COUNT * bodyBytes)) {
+            post.recordUnavailable(ApprovalPost.NO_MEMORY_REASON);
+            return;
+        }
+        FullHttpRequest request = createRequest(post.request());
+        if (System.nanoTime() >= post.request().writeDeadlineNanos()) {
             // The connection has just worked, so the repeated post can use it.
             channel.attr(ORIGIN).set(new Origin(channel.attr(ORIGIN).get().address(), poolGeneration));
-            post.result().completeExceptionally(new LeaseExpiredException());
+            post.result().completeExceptionally(new LinesExpiredException());
             return;
         }
         channel.pipeline().get(EndpointConnection.class).expectResponse(post);
         channel.writeAndFlush(request, channel.voidPromise());
     }
 
-    private FullHttpRequest createRequest(ApprovalBatch batch, ByteBufAllocator allocator) {
-        ByteBuf body = allocator.ioBuffer(batch.estimateBytes());
-        codec.encodeBody(batch, body);
+    private FullHttpRequest createRequest(Post post) {
+        ByteBuf body = Unpooled.wrappedBuffer(post.body());
         String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
         String target = url.getRawQuery() == null ? path : path + "?" + url.getRawQuery();
         FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, body);
         String signature = ApprovalCodec.signBody(
-                batch.participant().listSigningSecrets(), clock.instant().getEpochSecond(), body);
+                post.participant().listSigningSecrets(), clock.instant().getEpochSecond(), body);
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")

@@ -6,10 +6,8 @@ import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.server.admission.AdmissionController;
-import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.usage.ParticipantMetrics;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -68,24 +66,6 @@ public final class LoadMetrics {
                 "participant_open_sagas",
                 "Open sagas in the cluster",
                 () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::openSagas)));
-    }
-
-    public static void registerApprovals(MetricRegistry registry, ApprovalPoster approvals) {
-        registry.addLabelledCounter(
-                "approval_posts",
-                "Posts to approval endpoints that have ended",
-                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::postCount));
-        registry.addLabelledCounter(
-                "approval_post_failures",
-                "Approval posts without a valid response",
-                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::failureCount));
-    }
-
-    private static Map<Labels, Number> collectPostCounts(
-            ApprovalPoster approvals, Function<ApprovalPoster.PostCounts, Number> value) {
-        return approvals.getPostCountsByParticipant().entrySet().stream()
-                .collect(Collectors.toMap(
-                        entry -> Labels.of("participant", entry.getKey()), entry -> value.apply(entry.getValue())));
     }
 
     private static Map<Labels, Number> labelByParticipant(Map<String, Long> valuesByName) {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.relay.Relay;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.timing.Phase;
 import io.sagaledger.server.timing.PhaseTimes;
@@ -23,10 +24,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The consensus, worker, storage and timer threads of a node. An uncaught error on any of them is fatal. */
+/** The consensus, worker, relay, storage and timer threads of a node. An uncaught error on any of them is fatal. */
 public final class NodeThreads {
     private static final int STORAGE_WRITE_THREADS = 4;
     private static final int STORAGE_READ_THREADS = 4;
+    private static final long RELAY_INTERVAL_NANOS = 2_000_000;
     private static final long STOP_TIMEOUT_SECONDS = 5;
     private static final Duration USAGE_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
@@ -35,6 +37,7 @@ public final class NodeThreads {
     public final Actor<ConsensusNode> consensus;
     public final List<Actor<ShardHost>> workers;
     public final Actor<PlacementAgent> placement;
+    public final Actor<Relay> relay;
     public final Executor wal;
     public final ExecutorService storageWrites;
     public final BatchingExecutor storageReads;
@@ -42,6 +45,7 @@ public final class NodeThreads {
     private final CycleInterval cycleInterval;
     private final CycleScheduler<ConsensusNode> cycles;
     private final ActorThread placementThread;
+    private final ActorThread relayThread;
     private final ExecutorService walPool;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
@@ -59,6 +63,8 @@ public final class NodeThreads {
         cycles = new CycleScheduler<>(
                 cycleInterval::getNanos, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
         placement = new Actor<>();
+        relay = new Actor<>();
+        relayThread = new ActorThread(relay, createThreadFactory("relay"), RELAY_INTERVAL_NANOS);
         placementThread = new ActorThread(placement, createThreadFactory("placement"));
         walPool = createPool("wal", 1);
         wal = cycles.trackSyncs(walPool);
@@ -73,6 +79,7 @@ public final class NodeThreads {
     public void startThreads() {
         cycles.startThreads();
         placementThread.startThread();
+        relayThread.startThread();
         scheduleTask(USAGE_SAMPLE_INTERVAL, () -> cycleInterval.recordSample(cycles.takeSample()));
     }
 
@@ -125,6 +132,7 @@ public final class NodeThreads {
         stopPool(timer);
         stopPool(blockingTimer);
         placementThread.stopThread();
+        relayThread.stopThread();
         cycles.stopThreads();
         for (ExecutorService pool : List.of(walPool, storageWrites, storageReadPool)) {
             stopPool(pool);

@@ -15,6 +15,8 @@ import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.memory.MemoryBudget;
@@ -27,7 +29,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
-import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.relay.Post;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -36,12 +38,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -61,6 +65,11 @@ class ApprovalPosterTest {
     private static final String APPROVED_LINE =
             "{\"transfer_id\":\"%s\",\"verdict\":\"approved\"}\n".formatted(ID.toApiString());
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
+    private static final Settings SETTINGS = Settings.EMPTY
+            .withParticipant(new Settings.Participant(1, "north", null, "secret"))
+            .withParticipant(new Settings.Participant(2, "south", null, "secret"));
 
     private record ReceivedPost(int clientPort, String signature, String body) {}
 
@@ -86,17 +95,18 @@ class ApprovalPosterTest {
 
     @Test
     void postsSignedLinesOverOneConnection() throws Exception {
-        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+        Post request = createPost("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
 
-        poster.postBatch(batch).join();
-        assertThat(poster.postBatch(batch).join())
+        poster.sendPost(request).join();
+        assertThat(poster.sendPost(request).join())
                 .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.APPROVED, null)));
 
         ReceivedPost post = posts.getFirst();
         assertThat(post.clientPort()).isEqualTo(posts.get(1).clientPort());
         assertThat(post.body()).isEqualTo("""
                 {"type":"approve","transfer_id":"3-7-000000000000002a","epoch":9,"site":"s2",\
-                "payer":1,"payee":2,"amount":500,"deadline":"1970-01-01T00:00:01.500Z"}
+                "payer":1,"payee":2,"payer_participant":"north","payee_participant":null,\
+                "amount":500,"deadline":"1970-01-01T00:00:01.500Z"}
                 """);
         String time = post.signature().substring("t=".length(), post.signature().indexOf(','));
         Mac mac = Mac.getInstance("HmacSHA256");
@@ -113,38 +123,34 @@ class ApprovalPosterTest {
                 PackedKey.of("key"), "a \"b\"\n", null, TransferAttributes.of(Metadata.of(Map.of("e2e", "é")), false));
         var description =
                 new ApprovalTask.Description(TransferKind.TRANSFER, CurrencyCodes.toNumber("EUR"), null, details);
-        var task =
-                new ApprovalTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYEE, 1, ID, 1, 2, 500, 1_500, description);
+        var task = new ApprovalTask(
+                ApprovalTask.Type.REQUEST, ApprovalRole.PAYEE, 1, 2, ID, 1, 2, 500, 1_500, description);
         var participant = new Settings.Participant(1, "bank", null, "secret").withCreditApprovalUrl(url);
 
-        assertThat(poster.postBatch(new ApprovalBatch(
-                                participant,
-                                ApprovalRole.PAYEE,
-                                1,
-                                () -> Long.MAX_VALUE,
-                                List.of(new ApprovalBatch.Line(task, 9))))
+        assertThat(poster.sendPost(createPost(participant, task, Long.MAX_VALUE))
                         .join())
                 .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.DECLINED, "AC04")));
         assertThat(posts.getFirst().body()).isEqualTo("""
                 {"type":"approve_credit","transfer_id":"3-7-000000000000002a","epoch":9,"site":"s2",\
-                "payer":1,"payee":2,"amount":500,"deadline":"1970-01-01T00:00:01.500Z",\
+                "payer":1,"payee":2,"payer_participant":"north","payee_participant":"south",\
+                "amount":500,"deadline":"1970-01-01T00:00:01.500Z",\
                 "kind":"transfer","currency":"EUR","reference":"a \\"b\\"\\n","metadata":{"e2e":"é"}}
                 """);
     }
 
     @Test
-    void sendsNothingAfterLeaseExpiry() {
-        assertFailure(createBatch("bank", serveResponse(200, APPROVED_LINE), System.nanoTime()), "lease expired");
+    void sendsNothingAfterTheWriteDeadline() {
+        assertFailure(createPost("bank", serveResponse(200, APPROVED_LINE), System.nanoTime()), "lines expired");
         assertThat(posts).isEmpty();
     }
 
     @Test
-    void keepsTheConnectionWhoseOpeningOutlastedTheLease() {
+    void keepsTheConnectionWhoseOpeningOutlastedTheWriteDeadline() {
         String url = serveResponse(200, APPROVED_LINE);
-        poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join();
+        poster.sendPost(createPost("bank", url, Long.MAX_VALUE)).join();
 
-        assertFailure(createBatch("bank", url, System.nanoTime()), "lease expired");
-        poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join();
+        assertFailure(createPost("bank", url, System.nanoTime()), "lines expired");
+        poster.sendPost(createPost("bank", url, Long.MAX_VALUE)).join();
 
         assertThat(posts).hasSize(2);
         assertThat(posts.getLast().clientPort()).isEqualTo(posts.getFirst().clientPort());
@@ -154,25 +160,25 @@ class ApprovalPosterTest {
     void sendsNothingToExcludedHost() throws IOException {
         replacePoster(Duration.ofMinutes(5), _ -> false);
 
-        assertFailure(
-                createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE), "excludes host=localhost");
+        assertFailure(createPost("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE), "excludes host=localhost");
         assertThat(posts).isEmpty();
     }
 
     @Test
     void ignoresVerdictsOfErrorResponse() {
-        assertFailure(createBatch("bank", serveResponse(500, APPROVED_LINE), Long.MAX_VALUE), "status=500");
+        assertFailure(createPost("bank", serveResponse(500, APPROVED_LINE), Long.MAX_VALUE), "status=500");
     }
 
     @Test
     void reportsTheEndpointAsUnavailableOnlyForStatus429And503() {
         for (int status : List.of(400, 429, 500, 503)) {
-            Throwable failure = poster.postBatch(createBatch("bank", serveResponse(status, ""), Long.MAX_VALUE))
+            Throwable failure = poster.sendPost(createPost("bank", serveResponse(status, ""), Long.MAX_VALUE))
                     .handle((_, thrown) -> thrown)
                     .join();
 
             assertThat(failure).hasMessageContaining("status=" + status);
-            assertThat(failure instanceof EndpointUnavailableException).isEqualTo(status == 429 || status == 503);
+            assertThat(ApprovalPoster.toResult(null, failure).status())
+                    .isEqualTo(status == 429 || status == 503 ? Post.Status.UNAVAILABLE : Post.Status.REFUSED);
             server.removeContext("/approve");
         }
     }
@@ -180,13 +186,13 @@ class ApprovalPosterTest {
     @Test
     void failsOnMalformedResponse() {
         assertFailure(
-                createBatch("bank", serveResponse(200, APPROVED_LINE + "{\"transfer_id\""), Long.MAX_VALUE), "JSON");
+                createPost("bank", serveResponse(200, APPROVED_LINE + "{\"transfer_id\""), Long.MAX_VALUE), "JSON");
     }
 
     @Test
     void failsOnOversizedResponse() {
         assertFailure(
-                createBatch("bank", serveResponse(200, " ".repeat(Endpoint.MAX_RESPONSE_BYTES + 1)), Long.MAX_VALUE),
+                createPost("bank", serveResponse(200, " ".repeat(Endpoint.MAX_RESPONSE_BYTES + 1)), Long.MAX_VALUE),
                 "TooLong");
     }
 
@@ -202,7 +208,7 @@ class ApprovalPosterTest {
         });
         String url = "http://localhost:%d/cookie".formatted(server.getAddress().getPort());
 
-        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+        assertThat(poster.sendPost(createPost("bank", url, Long.MAX_VALUE)).join())
                 .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.APPROVED, null)));
     }
 
@@ -222,7 +228,7 @@ class ApprovalPosterTest {
 
     @Test
     void acceptsAnEmptyResponse() {
-        assertThat(poster.postBatch(createBatch("bank", serveResponse(200, ""), Long.MAX_VALUE))
+        assertThat(poster.sendPost(createPost("bank", serveResponse(200, ""), Long.MAX_VALUE))
                         .join())
                 .isEmpty();
     }
@@ -230,26 +236,26 @@ class ApprovalPosterTest {
     @Test
     void usesTheNextAddressAfterARefusedConnection() throws IOException {
         hostAddresses.addFirst(InetAddress.ofLiteral("127.0.0.2"));
-        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+        Post request = createPost("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
         try (var refusingSocket = new Socket()) {
             refusingSocket.bind(new InetSocketAddress(
                     hostAddresses.getFirst(), server.getAddress().getPort()));
 
-            assertFailure(batch, "refused");
-            assertThat(poster.postBatch(batch).join()).hasSize(1);
+            assertFailure(request, "refused");
+            assertThat(poster.sendPost(request).join()).hasSize(1);
         }
     }
 
     @Test
     void usesTheNextAddressWhileAPostIsOverdue() throws Exception {
         hostAddresses.addFirst(InetAddress.ofLiteral("127.0.0.2"));
-        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+        Post request = createPost("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
         try (var silent = new ServerSocket(server.getAddress().getPort(), 10, hostAddresses.getFirst())) {
-            var overdue = poster.postBatch(batch);
+            var overdue = poster.sendPost(request);
             try (var _ = silent.accept()) {
-                Thread.sleep(Duration.ofNanos(2 * EndpointBatch.REPEAT_DELAY_NANOS));
+                Thread.sleep(REPEAT_DELAY.multipliedBy(2));
 
-                assertThat(poster.postBatch(batch).join()).hasSize(1);
+                assertThat(poster.sendPost(request).join()).hasSize(1);
                 assertThat(overdue).isNotDone();
             }
         }
@@ -261,7 +267,7 @@ class ApprovalPosterTest {
         replacePoster(Duration.ofMinutes(5), _ -> true);
         String url = serveResponse(200, APPROVED_LINE.repeat(2_000_000 / APPROVED_LINE.length()));
 
-        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+        assertThat(poster.sendPost(createPost("bank", url, Long.MAX_VALUE)).join())
                 .hasSize(1);
     }
 
@@ -271,7 +277,7 @@ class ApprovalPosterTest {
         replacePoster(Duration.ofMinutes(5), _ -> true);
         String url = serveResponse(200, "{\"note\":\"" + "x".repeat(2_000_000) + "\"}");
 
-        assertFailure(createBatch("bank", url, Long.MAX_VALUE), "memory");
+        assertFailure(createPost("bank", url, Long.MAX_VALUE), "memory");
         poster.close();
         assertThat(memoryBudget.getReservedBytes()).isZero();
     }
@@ -279,17 +285,35 @@ class ApprovalPosterTest {
     @Test
     void isolatesParticipantWhoseEndpointNeverAnswers() throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 200, InetAddress.getLoopbackAddress())) {
-            ApprovalBatch stalled = createBatch("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE);
-            var results = Stream.generate(() -> poster.postBatch(stalled))
-                    .limit(2_000)
-                    .toList();
+            Post stalled = createPost("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE);
+            var results =
+                    Stream.generate(() -> poster.sendPost(stalled)).limit(128).toList();
 
-            assertThat(poster.postBatch(createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE))
+            assertThat(poster.sendPost(createPost("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE))
                             .join())
                     .hasSize(1);
-            assertThat(results.getFirst()).isNotDone();
-            assertThat(results.getLast()).isCompletedExceptionally();
+            assertThat(results).noneMatch(CompletableFuture::isDone);
         }
+    }
+
+    @Test
+    void probesWithAConnectionAndWithoutARequest() {
+        var participant = new Settings.Participant(1, "bank", serveResponse(200, ""), "secret");
+        var probe = new Post(
+                participant, ApprovalRole.PAYER, ByteBuffer.allocate(0), Long.MAX_VALUE, REPEAT_DELAY.toNanos());
+
+        assertThat(poster.sendPost(probe)
+                        .handle(ApprovalPoster::toResult)
+                        .join()
+                        .status())
+                .isEqualTo(Post.Status.ANSWERED);
+        assertThat(posts).isEmpty();
+        server.stop(0);
+        assertThat(poster.sendPost(probe)
+                        .handle(ApprovalPoster::toResult)
+                        .join()
+                        .status())
+                .isEqualTo(Post.Status.UNREACHABLE);
     }
 
     @Test
@@ -299,7 +323,7 @@ class ApprovalPosterTest {
         String url = serveResponse(200, APPROVED_LINE);
 
         for (String participant : List.of("first", "second", "first")) {
-            poster.postBatch(createBatch(participant, url, Long.MAX_VALUE)).join();
+            poster.sendPost(createPost(participant, url, Long.MAX_VALUE)).join();
         }
 
         assertThat(posts).map(ReceivedPost::clientPort).hasSize(3).doesNotHaveDuplicates();
@@ -316,12 +340,13 @@ class ApprovalPosterTest {
                 .getBytes(StandardCharsets.UTF_8);
         try (var listener = new ServerSocket(0, 20, InetAddress.getLoopbackAddress());
                 var writers = Executors.newVirtualThreadPerTaskExecutor()) {
-            ApprovalBatch batch = createBatch("large", "http://127.0.0.1:" + listener.getLocalPort(), Long.MAX_VALUE);
+            Post request = createPost("large", "http://127.0.0.1:" + listener.getLocalPort(), Long.MAX_VALUE);
             // The first round loads and compiles the code.
             for (int round = 0; round < 2; round++) {
                 long startNanos = System.nanoTime();
-                var results =
-                        Stream.generate(() -> poster.postBatch(batch)).limit(10).toList();
+                var results = Stream.generate(() -> poster.sendPost(request))
+                        .limit(10)
+                        .toList();
                 for (int index = 0; index < results.size(); index++) {
                     Socket socket = listener.accept();
                     var _ = writers.submit(() -> {
@@ -345,7 +370,7 @@ class ApprovalPosterTest {
         replacePoster(Duration.ofMillis(100), _ -> true);
         try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             assertFailure(
-                    createBatch("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE),
+                    createPost("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE),
                     "no response within 100 ms");
         }
     }
@@ -370,9 +395,9 @@ class ApprovalPosterTest {
                 _ -> true);
         String url = serveResponse(200, APPROVED_LINE).replace("http:", "https:");
 
-        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+        assertThat(poster.sendPost(createPost("bank", url, Long.MAX_VALUE)).join())
                 .hasSize(1);
-        assertFailure(createBatch("bank", url.replace("localhost", "127.0.0.1"), Long.MAX_VALUE), "Handshake");
+        assertFailure(createPost("bank", url.replace("localhost", "127.0.0.1"), Long.MAX_VALUE), "Handshake");
     }
 
     private ApprovalPoster createPoster(SslContext sslContext, Duration timeout, Predicate<String> isAllowedHost) {
@@ -407,8 +432,8 @@ class ApprovalPosterTest {
         poster = createPoster(SslContextBuilder.forClient().build(), timeout, isAllowedHost);
     }
 
-    private void assertFailure(ApprovalBatch batch, String expectedMessage) {
-        assertThatThrownBy(() -> poster.postBatch(batch).join()).hasMessageContaining(expectedMessage);
+    private void assertFailure(Post request, String expectedMessage) {
+        assertThatThrownBy(() -> poster.sendPost(request).join()).hasMessageContaining(expectedMessage);
     }
 
     private static InputStream openText(String text) {
@@ -430,14 +455,16 @@ class ApprovalPosterTest {
         return "http://localhost:%d/approve".formatted(server.getAddress().getPort());
     }
 
-    private static ApprovalBatch createBatch(String participant, String url, long leaseExpiryNanos) {
-        ApprovalBatch.Line line = new ApprovalBatch.Line(
-                new ApprovalTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYER, 1, ID, 1, 2, 500, 1_500, null), 9);
-        return new ApprovalBatch(
-                new Settings.Participant(1, participant, url, "secret"),
-                ApprovalRole.PAYER,
-                1,
-                () -> leaseExpiryNanos,
-                List.of(line));
+    private static Post createPost(String name, String url, long writeDeadlineNanos) {
+        var task = new ApprovalTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYER, 1, -1, ID, 1, 2, 500, 1_500, null);
+        return createPost(
+                new Settings.Participant(name.hashCode() >>> 1, name, url, "secret"), task, writeDeadlineNanos);
+    }
+
+    private static Post createPost(Settings.Participant participant, ApprovalTask task, long writeDeadlineNanos) {
+        var line = new ByteWriter();
+        new ApprovalCodec(1).writeLine(task, 9, SETTINGS, line);
+        ByteBuffer body = ByteBuffer.wrap(new ByteReader(line.toByteArray()).readBytes());
+        return new Post(participant, task.role(), body, writeDeadlineNanos, REPEAT_DELAY.toNanos());
     }
 }

@@ -270,6 +270,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a notice to a payer stores the payee's participant. */
+    public boolean storesPayeeInNotices() {
+        return isAtLeast(LEVEL_5);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

@@ -343,7 +343,8 @@ public class TransferRecord {
                 target, getState(), getReason(), isApprovalRequested(ApprovalRole.PAYEE), getDeadlineMillis());
     }
 
-    private int getReportedPayeeParticipantId() {
+    /** Returns {@link Response.Transfer#UNKNOWN_PARTICIPANT} until the saga has reached its payee. */
+    public final int getReportedPayeeParticipantId() {
         return hasOnlyPayeeHint() ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId();
     }
 

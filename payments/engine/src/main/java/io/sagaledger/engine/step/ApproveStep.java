@@ -21,7 +21,7 @@ public final class ApproveStep implements EndpointAction, Compensation {
     public static final StepDefinition PAYEE_STEP = new ApproveStep(ApprovalRole.PAYEE).toDefinition();
 
     /** ISO 20022's OfflineCreditorAgent. */
-    private static final String OFFLINE_PAYEE_REASON_CODE = "AB08";
+    public static final String OFFLINE_PAYEE_REASON_CODE = "AB08";
 
     private final ApprovalRole role;
 

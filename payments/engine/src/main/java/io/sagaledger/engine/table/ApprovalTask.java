@@ -10,14 +10,16 @@ import io.sagaledger.replica.machine.EndpointCall;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call that the owner must make to the endpoint that {@code participantId} has for {@code role}.
+ * A call that the owner must make to the endpoint of the participant in {@code role}.
  *
+ * @param payeeParticipantId is not positive in a line to the payer while it is unknown
  * @param description null in a notice of feature level 1 or 2
  */
 public record ApprovalTask(
         Type type,
         ApprovalRole role,
-        int participantId,
+        int payerParticipantId,
+        int payeeParticipantId,
         TransferId id,
         long payer,
         long payee,
@@ -26,7 +28,7 @@ public record ApprovalTask(
         @Nullable Description description)
         implements EndpointCall {
     /** The longest line without a key of text, a reference or metadata. */
-    private static final int FIXED_LINE_BYTES = 560;
+    private static final int FIXED_LINE_BYTES = 740;
 
     private static final int JSON_ESCAPE_BYTES = 6;
     private static final int GROUP_FIELDS_BYTES = 64;
@@ -51,7 +53,10 @@ public record ApprovalTask(
         return new ApprovalTask(
                 Type.REQUEST,
                 role,
-                transfer.getParticipantId(role),
+                transfer.getPayerParticipantId(),
+                role == ApprovalRole.PAYEE
+                        ? transfer.getPayeeParticipantId()
+                        : transfer.getReportedPayeeParticipantId(),
                 transfer.getId(),
                 transfer.getPayer(),
                 transfer.getPayee(),
@@ -59,6 +64,11 @@ public record ApprovalTask(
                 transfer.getDeadlineMillis(),
                 new Description(
                         transfer.getKind(), transfer.getCurrencyNumber(), transfer.getReason(), transfer.getDetails()));
+    }
+
+    @Override
+    public int participantId() {
+        return role == ApprovalRole.PAYER ? payerParticipantId : payeeParticipantId;
     }
 
     @Override

@@ -53,7 +53,11 @@ public final class OutcomeNotices {
     private static final int KEY = LAYOUT.addColumn();
 
     private static final int KEY_HASH = LAYOUT.addColumn();
-    private static final int PARTICIPANT = LAYOUT.addColumn();
+    private static final RowField PARTICIPANT = LAYOUT.addField(Integer.SIZE);
+
+    /** In a notice to a payer. It is 0 if unknown, and below feature level 5. */
+    private static final RowField PAYEE_PARTICIPANT = LAYOUT.addField(Integer.SIZE);
+
     private static final int PAYER = LAYOUT.addColumn();
     private static final int PAYEE = LAYOUT.addColumn();
     private static final int AMOUNT = LAYOUT.addColumn();
@@ -101,7 +105,10 @@ public final class OutcomeNotices {
         long key = toKey(role, transfer.getSequence());
         Row row = notices.findOrInsert(key);
         row.set(KEY_HASH, transfer.getKeyHash());
-        row.set(PARTICIPANT, transfer.getParticipantId(role));
+        PARTICIPANT.set(row, transfer.getParticipantId(role));
+        if (role == ApprovalRole.PAYER && context.getRules().storesPayeeInNotices()) {
+            PAYEE_PARTICIPANT.set(row, Math.max(0, transfer.getReportedPayeeParticipantId()));
+        }
         row.set(PAYER, transfer.getPayer());
         row.set(PAYEE, transfer.getPayee());
         row.set(AMOUNT, transfer.getAmount());
@@ -193,20 +200,23 @@ public final class OutcomeNotices {
         details = compacted;
     }
 
+    private int getPayerParticipantId(Row row) {
+        Account payer = ledger.findAccount(row.get(PAYER));
+        if (payer == null) {
+            throw new MalformedDataException("a notice has payer=%d, which does not exist".formatted(row.get(PAYER)));
+        }
+        return payer.getParticipantId();
+    }
+
     private void countUsage(Row row, int sign) {
-        int endpointId = toEndpointId(getRole(row), row.getInt(PARTICIPANT));
+        int endpointId = toEndpointId(getRole(row), getParticipantId(row));
         counts.add(endpointId, sign);
         long storedBytes = getDetailsHandle(row) == SlotTable.NO_SLOT
                 ? 0
                 : BlobTable.getStoredBytes(details.get(getDetailsHandle(row)).length);
         detailBytes.add(endpointId, sign * storedBytes);
         if (getRole(row) == ApprovalRole.PAYEE) {
-            Account payer = ledger.findAccount(row.get(PAYER));
-            if (payer == null) {
-                throw new MalformedDataException(
-                        "a notice has payer=%d, which does not exist".formatted(row.get(PAYER)));
-            }
-            long pairId = toPairId(payer.getParticipantId(), row.getInt(PARTICIPANT));
+            long pairId = toPairId(getPayerParticipantId(row), getParticipantId(row));
             cappedDetailBytes.add(
                     endpointId,
                     addPairUsage(detailBytesByPair, pairId, sign * storedBytes, MAX_DETAIL_BYTES_PER_ENDPOINT));
@@ -241,7 +251,8 @@ public final class OutcomeNotices {
                         ? ApprovalTask.Type.CREDIT_NOTICE
                         : ApprovalTask.Type.CANCEL_NOTICE,
                 getRole(row),
-                row.getInt(PARTICIPANT),
+                getRole(row) == ApprovalRole.PAYER ? getParticipantId(row) : getPayerParticipantId(row),
+                getRole(row) == ApprovalRole.PAYEE ? getParticipantId(row) : (int) PAYEE_PARTICIPANT.get(row),
                 new TransferId(context.getShard(), Math.abs(row.get(KEY)), row.get(KEY_HASH)),
                 row.get(PAYER),
                 row.get(PAYEE),
@@ -259,6 +270,10 @@ public final class OutcomeNotices {
                         ? new SagaDetails(
                                 new PackedKey(row.get(KEY_HIGH_BITS), row.get(KEY_LOW_BITS), null), null, null)
                         : SagaDetails.decode(details.get(getDetailsHandle(row))));
+    }
+
+    private static int getParticipantId(Row row) {
+        return (int) PARTICIPANT.get(row);
     }
 
     private static int getDetailsHandle(Row row) {

@@ -2,13 +2,21 @@ package io.sagaledger.simulator.cluster;
 
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.relay.Post;
+import io.sagaledger.simulator.runtime.Invariant;
+import io.sagaledger.simulator.runtime.Randoms;
+import io.sagaledger.simulator.runtime.Scheduler;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,8 +27,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** A participant's approval service. It records every call, and answers by a replaceable policy. */
+/** The participants' approval service, for posts and for pulled lines. It records every call, and answers by a replaceable policy. */
 public final class ApprovalEndpoint {
     /** The approval URL of simulated participants. Nothing connects to it. */
     public static final String URL = "http://approval.invalid/";
@@ -28,6 +38,13 @@ public final class ApprovalEndpoint {
     private static final long TYPICAL_RESPONSE_NANOS = 40 * MILLISECOND;
     private static final long TYPICAL_FAILURE_NANOS = 100 * MILLISECOND;
 
+    /** With the lease, it is within the 3 s of promise P7. */
+    private static final long MAX_LINE_AGE_NANOS = 2_000 * MILLISECOND;
+
+    private static final String INDEX_FIELD = "\"index\":";
+
+    private final Scheduler scheduler;
+    private final List<SentLine> sentLines = new ArrayList<>();
     private final SplittableRandom random;
     private final Trace trace;
     private final List<ApprovalBatch.Line> calls = new ArrayList<>();
@@ -35,10 +52,16 @@ public final class ApprovalEndpoint {
     private final Set<Notice> notices = new HashSet<>();
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
     private double failureProbability;
+    private Predicate<SimulatedNode> reachableNodes = _ -> true;
+    private boolean hasBeenUnreachable;
+    private int postCount;
+
+    private record SentLine(ApprovalBatch.Line line, long sentNanos) {}
 
     private record Notice(TransferId id, ApprovalRole role) {}
 
-    ApprovalEndpoint(SplittableRandom random, Trace trace) {
+    ApprovalEndpoint(Scheduler scheduler, SplittableRandom random, Trace trace) {
+        this.scheduler = scheduler;
         this.random = random;
         this.trace = trace;
     }
@@ -47,7 +70,7 @@ public final class ApprovalEndpoint {
         this.policy = policy;
     }
 
-    /** Sets the fraction of posts of which the request or the response is lost. */
+    /** Sets the fraction of posts of which the request or the response is lost, and of writes at which a stream fails. */
     public void setFailureProbability(double probability) {
         failureProbability = probability;
     }
@@ -57,7 +80,7 @@ public final class ApprovalEndpoint {
         return Collections.unmodifiableList(calls);
     }
 
-    /** Returns whether the response to a post contained {@code verdict}. */
+    /** Returns whether the service has given {@code verdict}. */
     public boolean hasAnswered(SubmitVerdict verdict) {
         return answers.contains(verdict);
     }
@@ -66,43 +89,104 @@ public final class ApprovalEndpoint {
         return notices.contains(new Notice(id, role));
     }
 
-    void receivePost(
-            ApprovalBatch batch,
-            TaskGroup caller,
-            Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts,
-            Runnable onFailure) {
-        if (random.nextDouble() >= failureProbability) {
-            Map<TransferId, ApprovalBatch.Answer> verdicts = decideBatch(batch);
-            caller.scheduleTask(caller.generateDelayNanos(TYPICAL_RESPONSE_NANOS), () -> onVerdicts.accept(verdicts));
-            return;
-        }
-        if (random.nextBoolean()) {
-            decideBatch(batch);
-        }
-        caller.scheduleTask(caller.generateDelayNanos(TYPICAL_FAILURE_NANOS), onFailure);
+    /** Makes the nodes outside {@code filter} fail to connect, and ends their streams with the next line. */
+    public void setReachableNodes(Predicate<SimulatedNode> filter) {
+        reachableNodes = filter;
+        hasBeenUnreachable = true;
     }
 
-    private Map<TransferId, ApprovalBatch.Answer> decideBatch(ApprovalBatch batch) {
+    public boolean hasBeenUnreachable() {
+        return hasBeenUnreachable;
+    }
+
+    public int getPostCount() {
+        return postCount;
+    }
+
+    boolean isReachableFrom(SimulatedNode node) {
+        return reachableNodes.test(node);
+    }
+
+    boolean drawFailure() {
+        return random.nextDouble() < failureProbability;
+    }
+
+    <T> T chooseElement(List<T> elements) {
+        return Randoms.chooseElement(random, elements);
+    }
+
+    /** Encodes a line as its index among the sent ones, because a relay does not read it. */
+    void writeLine(ApprovalTask task, long epoch, Settings settings, ByteWriter writer) {
+        writer.writeBytes(("{" + INDEX_FIELD + sentLines.size() + "}\n").getBytes(StandardCharsets.US_ASCII));
+        sentLines.add(new SentLine(new ApprovalBatch.Line(task, epoch), scheduler.getNowNanos()));
+    }
+
+    ApprovalBatch.Line readLine(String text) {
+        SentLine sent = sentLines.get(
+                Integer.parseInt(text, text.indexOf(INDEX_FIELD) + INDEX_FIELD.length(), text.length() - 1, 10));
+        long ageNanos = scheduler.getNowNanos() - sent.sentNanos();
+        Invariant.P7_LEASE.checkCondition(
+                ageNanos <= MAX_LINE_AGE_NANOS,
+                "%s arrived ageNanos=%s after its lease was checked",
+                sent.line(),
+                ageNanos);
+        return sent.line();
+    }
+
+    void receivePost(Post post, SimulatedNode node, TaskGroup caller, Consumer<Post.Result> callback) {
+        Post.Result result = answerPost(post, node);
+        long typicalNanos = result.status() == Post.Status.ANSWERED ? TYPICAL_RESPONSE_NANOS : TYPICAL_FAILURE_NANOS;
+        caller.scheduleTask(caller.generateDelayNanos(typicalNanos), () -> callback.accept(result));
+    }
+
+    private Post.Result answerPost(Post post, SimulatedNode node) {
+        if (!isReachableFrom(node)) {
+            return new Post.Result(Post.Status.UNREACHABLE, Map.of());
+        }
+        postCount += post.isProbe() ? 0 : 1;
+        if (!drawFailure()) {
+            return new Post.Result(Post.Status.ANSWERED, decidePost(post));
+        }
+        if (random.nextBoolean()) {
+            decidePost(post);
+        }
+        return new Post.Result(Post.Status.REFUSED, Map.of());
+    }
+
+    private Map<TransferId, ApprovalBatch.Answer> decidePost(Post post) {
         Map<TransferId, ApprovalBatch.Answer> verdicts = new HashMap<>();
-        for (ApprovalBatch.Line line : batch.lines()) {
-            calls.add(line);
-            if (line.task().isNotice()) {
-                trace.recordEvent(TraceEvent.OUTCOME_NOTIFIED, line);
-                notices.add(new Notice(line.task().id(), batch.role()));
-            } else {
-                ApprovalBatch.Verdict verdict = policy.apply(line);
-                trace.recordEvent(TraceEvent.APPROVAL_REQUESTED, line, verdict);
-                verdicts.put(line.task().id(), new ApprovalBatch.Answer(verdict, null));
-                if (verdict != ApprovalBatch.Verdict.PENDING) {
-                    answers.add(new SubmitVerdict(
-                            line.task().id(),
-                            batch.role(),
-                            verdict == ApprovalBatch.Verdict.APPROVED,
-                            line.epoch(),
-                            null));
-                }
+        for (String text :
+                StandardCharsets.US_ASCII.decode(post.body()).toString().lines().toList()) {
+            ApprovalBatch.Line line = readLine(text);
+            SubmitVerdict verdict = decideLine(line);
+            if (!line.task().isNotice()) {
+                ApprovalBatch.Verdict answer = verdict == null
+                        ? ApprovalBatch.Verdict.PENDING
+                        : verdict.approved() ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
+                verdicts.putIfAbsent(line.task().id(), new ApprovalBatch.Answer(answer, null));
             }
         }
         return verdicts;
+    }
+
+    /** Returns null for a notice, and for a request that stays pending. */
+    @Nullable
+    SubmitVerdict decideLine(ApprovalBatch.Line line) {
+        ApprovalTask task = line.task();
+        calls.add(line);
+        if (task.isNotice()) {
+            trace.recordEvent(TraceEvent.OUTCOME_NOTIFIED, line);
+            notices.add(new Notice(task.id(), task.role()));
+            return null;
+        }
+        ApprovalBatch.Verdict verdict = policy.apply(line);
+        trace.recordEvent(TraceEvent.APPROVAL_REQUESTED, line, verdict);
+        if (verdict == ApprovalBatch.Verdict.PENDING) {
+            return null;
+        }
+        var answer = new SubmitVerdict(
+                task.id(), task.role(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch(), null);
+        answers.add(answer);
+        return answer;
     }
 }

@@ -10,7 +10,7 @@ import io.sagaledger.consensus.ConsensusPorts;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.LogMemory;
-import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.runtime.ApprovalSender;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.PaymentRequests;
@@ -18,7 +18,6 @@ import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.TransferId;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
@@ -28,7 +27,6 @@ import io.sagaledger.placement.recovery.RecoveryFile;
 import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.placement.recovery.RecoveryPlan;
 import io.sagaledger.placement.recovery.RecoveryState;
-import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
@@ -49,13 +47,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One run of a node: the production storage, consensus and shard workers, connected by simulated threads. */
+/** One run of a node: the production storage, consensus, shard workers and relay, connected by simulated threads. */
 public final class NodeProcess {
     private static final long LOCAL_HISTORY_MILLIS = 500;
 
@@ -83,6 +80,7 @@ public final class NodeProcess {
     private final ConsensusNode consensus;
     private final EventLoop placementLoop;
     private final PlacementAgent placement;
+    private final SimulatedRelay relay;
     private long placementTickNanos = Long.MIN_VALUE;
 
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
@@ -110,6 +108,7 @@ public final class NodeProcess {
         placementThread = createThread("placement");
         placementLoop = createLoop(placementThread);
         placement = createPlacement(bootNonce);
+        relay = new SimulatedRelay(context, node, tasks, createLoop(createThread("relay")), bootNonce);
         for (int worker = 0; worker < context.config().workerCount(); worker++) {
             workers.add(createWorker(worker, bootNonce));
         }
@@ -121,7 +120,12 @@ public final class NodeProcess {
         placement.startReplicas(consensus, diskState);
         placementLoop.startLoop(this::tickPlacement);
         consensusLoop.startLoop(consensus::flushOutput);
+        relay.startRelay();
         tickStorage();
+    }
+
+    SimulatedRelay getRelay() {
+        return relay;
     }
 
     public boolean isAlive() {
@@ -525,12 +529,12 @@ public final class NodeProcess {
     }
 
     private final class WorkerEnvironment implements PaymentEnvironment {
-        private final EventLoop loop;
+        private final ApprovalSender approvals;
         private final ConsensusCommands commands =
                 new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node);
 
         WorkerEnvironment(EventLoop loop) {
-            this.loop = loop;
+            approvals = relay.addWorker(loop);
         }
 
         @Override
@@ -557,21 +561,13 @@ public final class NodeProcess {
         }
 
         @Override
-        public void postApprovals(
-                ApprovalBatch batch,
-                Consumer<Map<TransferId, ApprovalBatch.Answer>> onDiskStates,
-                Consumer<EndpointBatch.Failure> onFailure) {
-            context.checker().checkApprovalCall(node, batch);
-            context.approvalEndpoint()
-                    .receivePost(
-                            batch,
-                            tasks,
-                            diskStates -> loop.execute(() -> onDiskStates.accept(diskStates)),
-                            () -> loop.execute(() -> onFailure.accept(EndpointBatch.Failure.REFUSED)));
+        public ApprovalSender getEndpointSender() {
+            return approvals;
         }
 
         @Override
         public void onSettings(Settings settings) {
+            relay.updateSettings(settings);
             placementLoop.execute(() -> placement.onSettings(settings));
         }
     }

@@ -235,13 +235,13 @@ final class ReplicationChecker {
     }
 
     void checkApprovalCall(SimulatedNode node, ApprovalBatch batch) {
-        long expiryNanos =
-                node.getClock().toSchedulerNanos(batch.leaseExpiryNanos().getAsLong());
-        for (ApprovalBatch.Line line : batch.lines()) {
+        for (int index = 0; index < batch.calls().getCallCount(); index++) {
+            var line =
+                    new ApprovalBatch.Line(batch.getTask(index), batch.calls().getEpoch(index));
             Group group = groups.get(line.task().id().shard());
             boolean leased = group.leadersByTerm.getOrDefault(line.epoch(), NodeIds.NONE) == node.getId()
-                    && scheduler.getNowNanos() < expiryNanos
-                    && expiryNanos <= group.maxLeaseExpiriesByTerm.getOrDefault(line.epoch(), Long.MIN_VALUE);
+                    && scheduler.getNowNanos()
+                            < group.maxLeaseExpiriesByTerm.getOrDefault(line.epoch(), Long.MIN_VALUE);
             Invariant.P7_LEASE.checkCondition(leased, "node=%s posted %s without a lease", node, line);
         }
     }

@@ -65,7 +65,7 @@ public final class SimulatedCluster {
                 network,
                 nodes,
                 checker,
-                new ApprovalEndpoint(random.split(), trace),
+                new ApprovalEndpoint(scheduler, random.split(), trace),
                 new MemoryObjectStore());
         for (int id = 0; id < config.getNodeCount(); id++) {
             nodes.add(new SimulatedNode(context, id, random.split()));

@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Response;
@@ -43,8 +44,13 @@ final class ApprovalChecker {
     private void checkVerdict(Response.Transfer transfer, ApprovalRole role, Step step) {
         var verdict = new SubmitVerdict(
                 transfer.id(), role, transfer.reason() != role.getDeclineReason(), step.epoch(), null);
+        boolean wasOffline = role == ApprovalRole.PAYEE
+                && !verdict.approved()
+                && endpoint.hasBeenUnreachable()
+                && ApproveStep.OFFLINE_PAYEE_REASON_CODE.equals(
+                        transfer.attributes().getReasonCode());
         Invariant.EPOCH_FENCING.checkCondition(
-                endpoint.hasAnswered(verdict) || writes.containsDecision(transfer, verdict),
+                wasOffline || endpoint.hasAnswered(verdict) || writes.containsDecision(transfer, verdict),
                 "%s needs %s, which nobody gave",
                 transfer,
                 verdict);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.Delivery;
 import io.sagaledger.model.IdRange;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.ParticipantControls;
@@ -83,6 +84,11 @@ final class WorkloadFixture {
                         "secret",
                         creditApprovalUrl));
         client.executeAll(node, participants, Response.SettingsExcerpt.class);
+        for (String name : List.of(THIRD_PARTICIPANT, APPROVING_PARTICIPANT)) {
+            if (random.nextBoolean()) {
+                client.executeRequest(node, createSwitchToPull(name), Response.SettingsExcerpt.class);
+            }
+        }
         List<CreateToken> tokens = participants.stream()
                 .map(participant -> new CreateToken(participant.name(), participant.name()))
                 .toList();
@@ -104,6 +110,11 @@ final class WorkloadFixture {
 
     private static PutParticipant createControlChange(String participant, ParticipantControls.Change change) {
         return new PutParticipant(participant, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.ofAbsent(), change);
+    }
+
+    private static PutParticipant createSwitchToPull(String participant) {
+        return new PutParticipant(participant, Patch.ofAbsent(), "secret")
+                .withDelivery(new Delivery.Change(true, null, null, null));
     }
 
     static PutParticipant createStatusChange(String participant, ParticipantStatus status) {

@@ -8,7 +8,7 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.memory.MemoryPlan;
-import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.HostEnvironment;
@@ -32,8 +32,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The workers of five sites on one thread, with their real storage, and without sockets, consensus or faults. An entry commits and a read
@@ -209,11 +207,8 @@ final class WorkerCluster implements AutoCloseable {
         }
 
         @Override
-        public void postCalls(
-                EndpointBatch batch,
-                Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-                Consumer<EndpointBatch.Failure> onFailure) {
-            throw new IllegalStateException("no participant has an endpoint");
+        public EndpointSender getEndpointSender() {
+            return EndpointSender.NONE;
         }
 
         @Override

@@ -2,12 +2,10 @@ package io.sagaledger.server.backup.continuous;
 
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.memory.MemoryPlan;
-import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.machine.MachineSettings;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** The environment of a replica that only applies an archived log. Its clock stands still, and it discards every output. */
 final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
@@ -32,11 +30,8 @@ final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
     public void sendFrame(int node, int worker, byte[] frame) {}
 
     @Override
-    public void postCalls(
-            EndpointBatch batch,
-            Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
-            Consumer<EndpointBatch.Failure> onFailure) {
-        throw new IllegalStateException("only an owner calls endpoints, and a replay has none");
+    public EndpointSender getEndpointSender() {
+        return EndpointSender.NONE;
     }
 
     @Override

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sagaledger</groupId>
+    <artifactId>sagaledger-parent</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>sagaledger-relay</artifactId>
+  <description>Carries approval requests and notices from the owners to the participants</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,116 @@
+package io.sagaledger.relay;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.replica.EndpointBatch.MergeGroup;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A relay's waiting posts for one endpoint, and what the earlier ones have shown of it. */
+final class PushEndpoint {
+    private static final long MIN_INTERVAL_NANOS = 10_000_000;
+
+    /** An endpoint that answers after 1.4 s thus has 25 posts open, and a silent one 96. */
+    private static final long INTERVAL_PER_OPEN_POST_NANOS = 2_000_000;
+
+    private static final long MIN_BACKOFF_NANOS = 50_000_000;
+
+    /** Shorter than a line may wait. The owners back off further. */
+    private static final long MAX_BACKOFF_NANOS = 500_000_000;
+
+    private static final long NEVER = Long.MIN_VALUE;
+
+    final EndpointId id;
+    final AnswerTimes answerTimes = new AnswerTimes();
+    final ArrayDeque<MergedPost> waitingPosts = new ArrayDeque<>(2);
+    long waitingBytes;
+    int openCount;
+
+    /** Whether a post has been overdue since the last answer. */
+    boolean isStalled;
+
+    boolean isProbing;
+    long nextProbeNanos = NEVER;
+
+    private final @Nullable MergedPost[] mergeTargets = new MergedPost[MergeGroup.values().length];
+    private long lastStartNanos = NEVER;
+    private long backoffNanos;
+    private long backoffStartNanos = NEVER;
+    private long unreachableSinceNanos = NEVER;
+
+    PushEndpoint(EndpointId id) {
+        this.id = id;
+    }
+
+    /** Returns the bytes by which the waiting posts have grown. */
+    int addBatch(RelayedBatch batch, ByteReader text) {
+        MergedPost post = mergeTargets[batch.mergeGroup.ordinal()];
+        if (post != null && !post.hasRoom(batch, text.getRemaining())) {
+            post.isSealed = true;
+        }
+        if (post == null || post.isSealed) {
+            post = new MergedPost(this, batch.mergeGroup, 2 * text.getRemaining());
+            mergeTargets[batch.mergeGroup.ordinal()] = post;
+            waitingPosts.add(post);
+        }
+        int previousBytes = post.getBodyBytes();
+        post.addBatch(batch, text);
+        waitingBytes += post.getBodyBytes() - previousBytes;
+        return post.getBodyBytes() - previousBytes;
+    }
+
+    /** Follows the removal of {@code post} from {@code waitingPosts}. */
+    @SuppressWarnings("ReferenceEquality")
+    void forgetWaitingPost(MergedPost post) {
+        waitingBytes -= post.getBodyBytes();
+        if (mergeTargets[post.group.ordinal()] == post) {
+            mergeTargets[post.group.ordinal()] = null;
+        }
+    }
+
+    /** Returns whether a post that could take more lines may start, if such posts must be at least {@code spacingNanos} apart. */
+    boolean isMergedPostDue(long nowNanos, long spacingNanos) {
+        long intervalNanos = Math.max(spacingNanos, MIN_INTERVAL_NANOS + openCount * INTERVAL_PER_OPEN_POST_NANOS);
+        return nowNanos >= lastStartNanos + intervalNanos && nowNanos >= backoffStartNanos + backoffNanos;
+    }
+
+    void recordStart(MergedPost post) {
+        openCount++;
+        lastStartNanos = post.isSealed ? lastStartNanos : post.startNanos;
+    }
+
+    void recordEnd(MergedPost post, Post.Status status, long nowNanos) {
+        openCount--;
+        if (status == Post.Status.UNREACHABLE) {
+            unreachableSinceNanos = isUnreachable() ? unreachableSinceNanos : nowNanos;
+        } else if (status == Post.Status.ANSWERED || post.startNanos >= unreachableSinceNanos) {
+            recordReachable();
+        }
+        if (status == Post.Status.ANSWERED) {
+            backoffNanos = 0;
+            if (!post.batches.isEmpty()) {
+                isStalled = false;
+                answerTimes.recordDuration(nowNanos - post.startNanos);
+            }
+        } else if (status != Post.Status.REFUSED && post.startNanos > backoffStartNanos) {
+            // Concurrent posts that fail together count as one failure.
+            backoffStartNanos = nowNanos;
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    void recordReachable() {
+        unreachableSinceNanos = NEVER;
+    }
+
+    boolean isUnreachable() {
+        return unreachableSinceNanos != NEVER;
+    }
+
+    boolean wasUnreachableAt(long timeNanos) {
+        return isUnreachable() && unreachableSinceNanos <= timeNanos;
+    }
+
+    long getRepeatDelayNanos() {
+        return Math.max(Relay.REPEAT_DELAY_NANOS, 2 * answerTimes.getPercentileNanos());
+    }
+}

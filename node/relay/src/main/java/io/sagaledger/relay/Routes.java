@@ -1,0 +1,100 @@
+package io.sagaledger.relay;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sagaledger.consensus.NodeIds;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What one node knows of the cluster's relays. Its relay replaces the immutable value, and its workers read it.
+ *
+ * @param servingNodesBySite the healthy relays with current settings that exchange heartbeats with this node
+ * @param clockOffsetsNanos what to add to this node's clock for a lower bound of another's
+ * @param streamsByParticipant the streams of the serving nodes
+ * @param unreachableNodesByEndpoint the serving nodes that cannot connect to an endpoint
+ * @param offlineEndpoints those that no serving site has reached for 5 s
+ */
+public record Routes(
+        int localNode,
+        List<List<Integer>> servingNodesBySite,
+        Map<Integer, Long> clockOffsetsNanos,
+        Map<Integer, List<StreamLocation>> streamsByParticipant,
+        Map<EndpointId, Set<Integer>> unreachableNodesByEndpoint,
+        Set<EndpointId> offlineEndpoints) {
+    // A route's penalty is the sum of these and of the distance between the sites' numbers.
+    private static final int AVOIDED_PENALTY = NodeIds.SITE_COUNT;
+    private static final int FAILING_PENALTY = 2 * AVOIDED_PENALTY;
+    private static final int SUSPECT_PENALTY = 2 * FAILING_PENALTY;
+
+    public record StreamLocation(int node, long openedMillis, boolean isStalled) {}
+
+    /** Returns the routes of a node that has heard no relay, with which its workers use its own. */
+    public static Routes createLocal(int localNode) {
+        return new Routes(localNode, List.of(), Map.of(), Map.of(), Map.of(), Set.of());
+    }
+
+    public boolean isOffline(EndpointId endpoint) {
+        return !offlineEndpoints.isEmpty() && offlineEndpoints.contains(endpoint);
+    }
+
+    long getClockOffsetNanos(int node) {
+        return clockOffsetsNanos.getOrDefault(node, 0L);
+    }
+
+    public List<StreamLocation> listStreams(int participantId) {
+        return streamsByParticipant.getOrDefault(participantId, List.of());
+    }
+
+    /** Returns the participant's relay in the nearest site that reaches the endpoint, or this node if no relay serves. */
+    int selectPushRelay(EndpointId endpoint, Set<Integer> suspectNodes) {
+        Set<Integer> unreachableNodes = unreachableNodesByEndpoint.getOrDefault(endpoint, Set.of());
+        int localSite = NodeIds.getSite(localNode);
+        int bestNode = localNode;
+        int bestPenalty = Integer.MAX_VALUE;
+        for (int offset = 0; offset < servingNodesBySite.size() && bestPenalty > 0; offset++) {
+            int node = selectSiteRelay(endpoint.participantId(), (localSite + offset) % NodeIds.SITE_COUNT);
+            if (node != NodeIds.NONE) {
+                int penalty = computePenalty(node, unreachableNodes.contains(node), suspectNodes);
+                bestNode = penalty < bestPenalty ? node : bestNode;
+                bestPenalty = Math.min(bestPenalty, penalty);
+            }
+        }
+        return bestNode;
+    }
+
+    /** Uses rendezvous hashing, so that a node's loss moves only its own participants. Returns NONE if no node of {@code site} serves. */
+    int selectSiteRelay(int participantId, int site) {
+        int bestNode = NodeIds.NONE;
+        long bestWeight = Long.MIN_VALUE;
+        for (int node : servingNodesBySite.get(site)) {
+            long weight = Hashing.komihash5_0().hashLongLongToLong(participantId, node);
+            if (weight >= bestWeight) {
+                bestNode = node;
+                bestWeight = weight;
+            }
+        }
+        return bestNode;
+    }
+
+    /** Returns the node of the nearest working stream, or NONE if there is no stream. Workers spread over equally good ones. */
+    int selectPullRelay(int participantId, int worker, int avoidedSite, Set<Integer> suspectNodes) {
+        List<StreamLocation> streams = listStreams(participantId);
+        int bestNode = NodeIds.NONE;
+        int bestPenalty = Integer.MAX_VALUE;
+        for (int offset = 0; offset < streams.size(); offset++) {
+            StreamLocation stream = streams.get((NodeIds.getIndexInSite(localNode) + worker + offset) % streams.size());
+            int penalty = computePenalty(stream.node(), stream.isStalled(), suspectNodes)
+                    + (NodeIds.getSite(stream.node()) == avoidedSite ? AVOIDED_PENALTY : 0);
+            bestNode = penalty < bestPenalty ? stream.node() : bestNode;
+            bestPenalty = Math.min(bestPenalty, penalty);
+        }
+        return bestNode;
+    }
+
+    private int computePenalty(int node, boolean isFailing, Set<Integer> suspectNodes) {
+        return Math.abs(NodeIds.getSite(node) - NodeIds.getSite(localNode))
+                + (isFailing ? FAILING_PENALTY : 0)
+                + (suspectNodes.contains(node) ? SUSPECT_PENALTY : 0);
+    }
+}

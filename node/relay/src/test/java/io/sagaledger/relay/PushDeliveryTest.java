@@ -1,0 +1,261 @@
+package io.sagaledger.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.relay.RelayCluster.Batch;
+import io.sagaledger.relay.RelayCluster.OpenPost;
+import io.sagaledger.replica.EndpointBatch.MergeGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PushDeliveryTest {
+    private static final int BANK = 1;
+    private static final int MAX_OPEN_POSTS = 256;
+    private static final int POSTS_PER_SECOND = 200;
+
+    /** Nodes 0, 5 and 10 are in the first site. */
+    private final RelayCluster cluster =
+            new RelayCluster(3, new RelayLimits(MAX_OPEN_POSTS, POSTS_PER_SECOND, 1 << 20));
+
+    private final List<OpenPost> posts = cluster.posts;
+
+    @BeforeEach
+    void addParticipants() {
+        IntStream.rangeClosed(1, 300).forEach(cluster::addPushParticipant);
+    }
+
+    @Test
+    void mergesTheLinesOfASiteAndReturnsEachVerdictToItsOwner() {
+        Batch first = cluster.sendRequest(0, BANK);
+        Batch second = cluster.sendRequest(5, BANK);
+        cluster.runFor(20);
+
+        assertThat(posts).hasSize(1);
+        assertThat(NodeIds.getSite(posts.getFirst().node())).isZero();
+        assertThat(posts.getFirst().listLines())
+                .containsExactly("{\"number\":1,\"epoch\":1}", "{\"number\":2,\"epoch\":1}");
+        posts.getFirst().callback().accept(RelayCluster.createApproval(second));
+        cluster.runFor(5);
+        assertThat(first.events).containsExactly("unanswered");
+        assertThat(second.events).containsExactly("verdict");
+    }
+
+    @Test
+    void spreadsTheParticipantsOverTheNodesOfTheSite() {
+        IntStream.rangeClosed(1, 30).forEach(bank -> cluster.sendRequest(0, bank));
+        cluster.runFor(500);
+
+        assertThat(posts).hasSize(30).map(OpenPost::node).containsOnly(0, 5, 10);
+    }
+
+    @Test
+    void neverMergesThePartsOfRefusedPostsOrInheritedNoticesWithNewLines() {
+        List.of(
+                        MergeGroup.NEW,
+                        MergeGroup.NONE,
+                        MergeGroup.NONE,
+                        MergeGroup.INHERITED,
+                        MergeGroup.INHERITED,
+                        MergeGroup.NEW)
+                .forEach(group -> cluster.sendRequest(0, BANK, group, 1));
+        cluster.runFor(50);
+
+        assertThat(posts).map(post -> post.listLines().size()).containsExactly(2, 1, 1, 2);
+    }
+
+    @Test
+    void neverMergesTwoEpochsOfAShard() {
+        cluster.sendRequest(0, BANK, MergeGroup.NEW, 1);
+        cluster.sendRequest(5, BANK, MergeGroup.NEW, 2);
+        cluster.runFor(50);
+
+        assertThat(posts).map(post -> post.listLines().size()).containsExactly(1, 1);
+    }
+
+    @Test
+    void tellsAnOwnerWhetherItsRefusedBatchWasAlone() {
+        List<Batch> merged = List.of(cluster.sendRequest(0, BANK), cluster.sendRequest(5, BANK));
+        Batch alone = cluster.sendRequest(0, BANK, MergeGroup.NONE, 1);
+        cluster.runFor(20);
+        posts.forEach(post -> post.end(Post.Status.REFUSED));
+        cluster.runFor(5);
+
+        assertThat(merged).flatMap(batch -> batch.events).containsExactly("REFUSED_MERGED", "REFUSED_MERGED");
+        assertThat(alone.events).containsExactly("REFUSED");
+    }
+
+    @Test
+    void reportsAPostAsOverdueAfterTwiceTheUsualTimeAndKeepsItOpen() {
+        Batch first = cluster.sendRequest(0, BANK);
+        cluster.runFor(1_200);
+        posts.getLast().callback().accept(RelayCluster.createApproval(first));
+        cluster.runFor(5);
+        assertThat(first.events).containsExactly("overdue", "verdict");
+
+        Batch second = cluster.sendRequest(0, BANK);
+        cluster.runFor(2_300);
+        assertThat(second.events).isEmpty();
+        cluster.runFor(7_000);
+        assertThat(second.events).containsExactly("overdue");
+    }
+
+    @Test
+    void failsABatchWhoseResultIsLostAlthoughAnotherOfItsFrameStaysOpen() {
+        List<Batch> batches = IntStream.rangeClosed(1, 30)
+                .mapToObj(bank -> cluster.addRequest(0, bank, MergeGroup.NEW, 1))
+                .toList();
+        cluster.runFor(500);
+        cluster.dropsResults = true;
+        posts.getFirst().end(Post.Status.ANSWERED);
+        cluster.runFor(5);
+        cluster.dropsResults = false;
+        cluster.runFor(1_200);
+
+        assertThat(batches.get(posts.getFirst().post().participant().id() - 1).events)
+                .containsExactly("UNAVAILABLE");
+    }
+
+    @Test
+    void usesAnotherRelayAfterOneSecondWithoutTheFirst() {
+        int relay = findRelay();
+        int owner = relay == 0 ? 5 : 0;
+        cluster.isolateNodes(Set.of(relay));
+
+        Batch lost = cluster.sendRequest(owner, BANK);
+        cluster.runFor(1_200);
+        assertThat(lost.events).containsExactly("UNAVAILABLE");
+        cluster.sendRequest(owner, BANK);
+        cluster.runFor(20);
+
+        assertThat(posts).hasSize(2);
+        assertThat(posts.getLast().node()).isNotEqualTo(relay);
+    }
+
+    @Test
+    void usesTheNearestOtherSiteWhileNoNodeOfItsOwnIsHealthy() {
+        List.of(0, 5, 10).forEach(node -> cluster.nodes.get(node).isHealthy = false);
+        cluster.runFor(300);
+
+        assertThat(NodeIds.getSite(findRelay())).isEqualTo(1);
+    }
+
+    @Test
+    void dropsLinesThatWaitedInTheSocketOfAPausedRelay() {
+        int relay = findRelay();
+        cluster.nodes.get(relay).isPaused = true;
+        cluster.sendRequest(relay == 0 ? 5 : 0, BANK);
+        cluster.runFor(1_000);
+        cluster.nodes.get(relay).isPaused = false;
+        cluster.runFor(1_000);
+
+        assertThat(posts).hasSize(1);
+    }
+
+    @Test
+    void waitsForTheSettingsOfTheOwner() {
+        RelayCluster.Node relay = cluster.nodes.get(findRelay());
+        var oldSettings = relay.settings;
+        cluster.addPushParticipant(BANK);
+        var newSettings = relay.settings;
+        relay.settings = oldSettings;
+
+        cluster.sendRequest(relay.id == 0 ? 5 : 0, BANK);
+        cluster.runFor(500);
+        assertThat(posts).hasSize(1);
+        relay.settings = newSettings;
+        cluster.runFor(20);
+        assertThat(posts).hasSize(2);
+    }
+
+    @Test
+    void avoidsARelayWhoseSettingsStayBehind() {
+        RelayCluster.Node relay = cluster.nodes.get(findRelay());
+        var oldSettings = relay.settings;
+        cluster.addPushParticipant(BANK);
+        relay.settings = oldSettings;
+        cluster.runFor(1_200);
+
+        cluster.sendRequest(relay.id == 0 ? 5 : 0, BANK);
+        cluster.runFor(20);
+
+        assertThat(posts).hasSize(2);
+        assertThat(posts.getLast().node()).isNotEqualTo(relay.id);
+    }
+
+    @Test
+    void reachesAnEndpointThroughAnotherSiteAndDoesNotCountItAsOffline() {
+        cluster.unreachableSites.addAll(List.of(0, 1, 2, 4));
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(8_000);
+
+        assertThat(cluster.isOffline(0, BANK)).isFalse();
+        assertThat(NodeIds.getSite(findRelay())).isEqualTo(3);
+    }
+
+    @Test
+    void countsAnEndpointAsOfflineFromFiveSecondsAfterItsFirstFailureUntilAProbeConnects() {
+        cluster.unreachableSites.addAll(List.of(0, 1, 2, 3, 4));
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(5_000);
+        assertThat(cluster.isOffline(7, BANK)).isFalse();
+        cluster.runFor(800);
+        assertThat(cluster.nodes)
+                .allMatch(node -> cluster.isOffline(node.id, BANK) && !cluster.isOffline(node.id, BANK + 1));
+
+        cluster.unreachableSites.clear();
+        cluster.runFor(1_300);
+        assertThat(cluster.nodes).noneMatch(node -> cluster.isOffline(node.id, BANK));
+    }
+
+    @Test
+    void boundsTheOpenPostsOfASilentEndpoint() {
+        for (int round = 0; round < 1_000; round++) {
+            cluster.sendRequest(0, BANK, MergeGroup.NONE, 1);
+            cluster.runFor(1);
+        }
+
+        assertThat(posts).hasSize(128);
+    }
+
+    @Test
+    void keepsConnectionsForAWorkingEndpointBesideManySilentOnes() {
+        for (int round = 0; round < 50; round++) {
+            IntStream.rangeClosed(2, 300).forEach(bank -> cluster.sendRequest(0, bank));
+            cluster.runFor(100);
+        }
+        int relay = findRelay();
+
+        assertThat(posts.getLast().post().participant().id()).isEqualTo(BANK);
+        assertThat(posts).filteredOn(post -> post.node() == relay).hasSizeBetween(MAX_OPEN_POSTS / 2, MAX_OPEN_POSTS);
+    }
+
+    @Test
+    void mergesLongerToStayAtItsRateOfPosts() {
+        List<Batch> batches = new ArrayList<>();
+        int postCount = 0;
+        for (int round = 0; round < 500; round++) {
+            IntStream.rangeClosed(1, 60).forEach(bank -> batches.add(cluster.sendRequest(0, bank)));
+            cluster.runFor(10);
+            posts.forEach(post -> post.end(Post.Status.ANSWERED));
+            postCount += posts.size();
+            posts.clear();
+        }
+
+        assertThat(postCount).as("posts of three relays in 5 s").isLessThan(3 * 5 * POSTS_PER_SECOND + 60);
+        assertThat(batches.subList(0, 60 * 480)).allMatch(batch -> batch.events.equals(List.of("unanswered")));
+    }
+
+    /** Sends a request from the first node, and returns the node that posts it. */
+    private int findRelay() {
+        int postCount = posts.size();
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(50);
+        assertThat(posts).hasSizeGreaterThan(postCount);
+        return posts.getLast().node();
+    }
+}

@@ -1,0 +1,43 @@
+package io.sagaledger.engine.runtime;
+
+import io.sagaledger.engine.step.ApproveStep;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.EndpointSender;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's {@link EndpointSender} in the terms of payments: calls are approval requests and notices. */
+public interface ApprovalSender extends EndpointSender {
+    /** Like {@link #sendBatch}. */
+    void sendApprovals(ApprovalBatch batch, long nowNanos);
+
+    /** Returns whether no serving site has reached the participant for several seconds. */
+    boolean isOffline(int participantId, ApprovalRole role);
+
+    @Override
+    default void sendBatch(EndpointBatch calls, long nowNanos) {
+        var task = (ApprovalTask) calls.getCall(0);
+        Settings.Participant participant =
+                ((Settings) calls.getSettings()).participantsById().get(task.participantId());
+        if (participant != null && participant.approvesRole(task.role())) {
+            sendApprovals(new ApprovalBatch(participant, task.role(), calls), nowNanos);
+        } else {
+            // The endpoint was removed, or lost in a forced recovery. Nobody is left to notify, and undecided sagas
+            // wait for a verdict or their deadline.
+            ApprovalBatch.recordAnswers(calls, _ -> null);
+        }
+    }
+
+    @Override
+    default @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch) {
+        var task = (ApprovalTask) call;
+        return !task.isNotice() && task.role() == ApprovalRole.PAYEE && isOffline(task.participantId(), task.role())
+                ? new SubmitVerdict(task.id(), task.role(), false, epoch, ApproveStep.OFFLINE_PAYEE_REASON_CODE)
+                : null;
+    }
+}
