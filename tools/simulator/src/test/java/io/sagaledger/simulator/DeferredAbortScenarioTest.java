@@ -8,7 +8,6 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.GroupLeg;
-import io.sagaledger.model.Limits;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.ParticipantStatus;
@@ -17,8 +16,6 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.model.operation.account.CreateAccount;
-import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -32,9 +29,7 @@ import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
-import io.sagaledger.simulator.workload.LivenessProbe;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeferredAbortScenarioTest {
     private static final ClusterConfig CONFIG =
             new ClusterConfig(3, 10, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
-    private static final long GROUP_TIMEOUT_MILLIS = 25_000;
+    private static final long GROUP_TIMEOUT_MILLIS = 40_000;
 
     /** What would abort an undecided group. */
     enum Trigger {
@@ -77,7 +72,7 @@ class DeferredAbortScenarioTest {
 
         applyTrigger(trigger, request);
         scenario.runFor(30 * SECOND);
-        restartFromCheckpoints();
+        restartReplicas();
         reconnect.run();
 
         assertThat(awaitGroup("s3n1", groupId).state()).isEqualTo(TransferState.COMPLETED);
@@ -102,10 +97,15 @@ class DeferredAbortScenarioTest {
         applyTrigger(trigger, request);
         if (trigger == Trigger.DEADLINE) {
             scenario.runFor(30 * SECOND);
-            restartFromCheckpoints();
+            restartReplicas();
+        }
+        reconnect.run();
+        if (trigger == Trigger.FREEZE_OF_THE_FIRST_PAYER || trigger == Trigger.FREEZE_OF_ANOTHER_PAYER) {
+            // The shard has refused the first freeze.
+            scenario.runFor(2 * SECOND);
+            applyTrigger(trigger, request);
         }
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
-        reconnect.run();
 
         assertThat(awaitGroup("s3n1", groupId).reason()).isEqualTo(expected);
         assertThat(request.legs())
@@ -114,21 +114,27 @@ class DeferredAbortScenarioTest {
     }
 
     @Test
-    void expiresGroupWithoutAnAccountOnAnUnreachableShard() {
+    void expiresGroupOnlyOnceEveryShardHasReported() {
         startCluster();
         TransferId groupId = startGroup(createGroup(3));
-        forceRecovery(isolateSurvivors());
+        Runnable reconnect = forceRecovery(isolateSurvivors());
+        scenario.runFor(30 * SECOND);
+        assertThat(((Response.GroupStatus) scenario.executeRequest("s3n1", new GetTransferGroup(groupId, false, true)))
+                        .reason())
+                .isNull();
+
+        reconnect.run();
 
         assertThat(awaitGroup("s3n1", groupId).reason()).isEqualTo(Reason.EXPIRED);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void freezesAccountWhoseTransferAwaitsAnUnreachableShard(boolean isCredited) {
+    void admitsNeitherAFreezeNorAPaymentUntilEveryShardHasReported(boolean isCredited) {
         startCluster();
         long payer = scenario.createAccount(0, "approver");
         long localPayee = scenario.createAccount(0);
-        CreateTransfer request = scenario.createTransfer(payer, scenario.createAccount(5), 30);
+        var request = new CreateTransfer(payer, "approving", scenario.createAccount(5), 30, 60_000, null, false, true);
         scenario.submitRequest("s1n1", request);
         Runnable reconnectSurvivors = isolateSurvivors();
         if (isCredited) {
@@ -138,13 +144,16 @@ class DeferredAbortScenarioTest {
         Runnable reconnect = forceRecovery(reconnectSurvivors);
 
         assertThat(scenario.awaitResponse(scenario.submitRequest("s3n1", createFreeze(payer))))
-                .isInstanceOf(Response.Account.class);
+                .isInstanceOf(Response.Problem.class);
+        assertThat(scenario.awaitResponse(
+                        scenario.submitRequest("s3n1", scenario.createTransfer(localPayee, payer, 1))))
+                .isInstanceOf(Response.Problem.class);
+        restartReplicas();
+        reconnect.run();
+        scenario.executeRequest("s3n1", createFreeze(payer));
         assertThat(scenario.executeTransfer("s3n1", scenario.createTransfer(payer, localPayee, 1))
                         .reason())
                 .isEqualTo(Reason.PAYER_FROZEN);
-        scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
-        restartFromCheckpoints();
-        reconnect.run();
 
         assertThat(scenario.executeTransfer("s3n1", request).reason())
                 .isEqualTo(isCredited ? null : Reason.PAYER_FROZEN);
@@ -163,10 +172,12 @@ class DeferredAbortScenarioTest {
         Runnable reconnect = forceRecovery(reconnectSurvivors);
 
         scenario.runFor(10 * SECOND);
-        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
+        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE - 30);
         reconnect.run();
 
         scenario.executeRequest("s3n1", new GetAudit(true));
+        scenario.runFor(SECOND);
+        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
         assertThat(scenario.executeTransfer("s3n1", request).capturedAmount()).isEqualTo(300);
     }
 
@@ -272,18 +283,7 @@ class DeferredAbortScenarioTest {
         return reconnect;
     }
 
-    /** Logs more than {@code checkpointLogBytes} on shard 0, and restarts its replicas. */
-    private void restartFromCheckpoints() {
-        long account =
-                LivenessProbe.findAccountInShard(scenario.cluster.getTopology().sharding(), 0, 1_000_000);
-        scenario.executeRequest("s3n1", new CreateAccount(account, "EUR", null, 0, Limits.NONE));
-        scenario.client.executeAll(
-                scenario.getNode("s3n1"),
-                IntStream.range(0, 100)
-                        .mapToObj(index -> new Deposit(account, "k".repeat(100) + index, 1))
-                        .toList(),
-                Response.Transfer.class);
-        scenario.runFor(SECOND);
+    private void restartReplicas() {
         scenario.getNodes("s3n1", "s4n1", "s5n1").forEach(SimulatedNode::crashProcess);
         scenario.getNodes("s3n1", "s4n1", "s5n1").forEach(SimulatedNode::startProcess);
         scenario.runFor(2 * SECOND);

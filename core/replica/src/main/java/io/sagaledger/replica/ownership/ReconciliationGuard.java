@@ -57,15 +57,22 @@ final class ReconciliationGuard {
     }
 
     boolean blocksWrite(MachineRequest write) {
-        return !unreconciledPeers.isEmpty() && getReconciler().needsFindings(write, generation, unreconciledPeers::get);
+        return awaitsRequiredPeer()
+                || (!unreconciledPeers.isEmpty()
+                        && getReconciler().needsFindings(write, generation, unreconciledPeers::get));
     }
 
-    /** Timers fire in deadline order, so one that must wait delays all others, unless the machine skips it. */
+    /** Timers fire in deadline order, so one that must wait delays all others. */
     boolean blocksTimers(long nowMillis) {
-        return !unreconciledPeers.isEmpty()
-                && unreconciledPeers.stream()
-                        .filter(peer -> !getReconciler().isAwaited(peer))
-                        .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS);
+        return awaitsRequiredPeer()
+                || (!unreconciledPeers.isEmpty()
+                        && unreconciledPeers.stream()
+                                .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS));
+    }
+
+    /** After a forced recovery, the shard decides nothing until every such peer has reported. All of them took part in it, so that is soon. */
+    private boolean awaitsRequiredPeer() {
+        return unreconciledPeers.intersects(requiredPeers);
     }
 
     private ChannelSuspensions getSuspensions() {
