@@ -165,7 +165,8 @@ public final class ConsensusNode implements ConsensusCommands {
     public long flushFrames() {
         node.time.readClock();
         flushReplicas();
-        return sendFrames();
+        long deadlineNanos = sendFrames();
+        return node.wal.needsSyncRequest() ? node.time.toClockNanos(node.time.getNanos()) : deadlineNanos;
     }
 
     private void flushReplicas() {

@@ -98,8 +98,12 @@ final class WalAppender {
         runAfterSync(() -> writer.releaseBefore(position));
     }
 
+    boolean needsSyncRequest() {
+        return requestedPosition < appendedPosition;
+    }
+
     void requestSync() {
-        if (requestedPosition < appendedPosition) {
+        if (needsSyncRequest()) {
             requestedPosition = appendedPosition;
             writer.requestSync();
         }
