@@ -117,7 +117,8 @@ class BackupTest {
                 directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN));
         Files.writeString(
                 source.getConfigFile(),
-                Files.readString(source.getConfigFile()).replace("worker_threads: 2", "worker_threads: 3") + """
+                Files.readString(source.getConfigFile()).replaceFirst("worker_threads: \\d+", "worker_threads: 3")
+                        + """
                 retention_hours: 720
                 approval_hosts: any
                 witness_directory: ../witnesses

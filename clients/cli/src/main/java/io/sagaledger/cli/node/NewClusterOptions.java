@@ -3,7 +3,6 @@ package io.sagaledger.cli.node;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.CarriedSettings;
-import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.InitOptions;
 import io.sagaledger.storage.file.LocalFileSystem;
@@ -34,8 +33,8 @@ public final class NewClusterOptions {
     @Option(
             names = "--worker-threads",
             paramLabel = "N",
-            description = "Shard worker threads of each node. Default: " + ClusterIdentity.DEFAULT_WORKERS
-                    + ", or that of the backup.",
+            description =
+                    "Shard worker threads of each node. Default: that of the backup, or else 4 if hosts like this one give each node 8 cores, and 2 if not.",
             showDefaultValue = CommandLine.Help.Visibility.NEVER)
     private @Nullable Integer workerCount;
 
@@ -69,7 +68,10 @@ public final class NewClusterOptions {
         return new InitOptions(
                 nodesPerSite,
                 shardCount,
-                Objects.requireNonNullElse(workerCount, carried.getWorkerCount()),
+                Objects.requireNonNullElse(
+                        workerCount,
+                        carried.getWorkerCount(InitOptions.selectWorkerCount(
+                                nodesPerSite, hosts, Runtime.getRuntime().availableProcessors()))),
                 basePort,
                 hosts,
                 tls,

@@ -43,8 +43,8 @@ public record CarriedSettings(ObjectNode values) {
         return new CarriedSettings(JsonNodeFactory.instance.objectNode());
     }
 
-    public int getWorkerCount() {
-        return values.path(WORKER_THREADS).asInt(ClusterIdentity.DEFAULT_WORKERS);
+    public int getWorkerCount(int defaultCount) {
+        return values.path(WORKER_THREADS).asInt(defaultCount);
     }
 
     public @Nullable Integer getRetentionHours() {

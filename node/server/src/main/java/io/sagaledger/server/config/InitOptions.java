@@ -3,6 +3,7 @@ package io.sagaledger.server.config;
 import io.sagaledger.consensus.NodeIds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ public record InitOptions(
         @Nullable Boolean tls,
         @Nullable Integer proxyPort) {
     private static final int PORTS_PER_NODE = 2;
+    private static final int LARGE_NODE_CORES = 8;
+    private static final int LARGE_NODE_WORKERS = 4;
 
     public InitOptions {
         checkRange("--nodes-per-site", nodesPerSite, ClusterIdentity.MAX_NODES_PER_SITE);
@@ -60,6 +63,14 @@ public record InitOptions(
                     NodeIds.of(ordinal / nodesPerSite, ordinal % nodesPerSite), host, host, apiPort, apiPort + 1));
         }
         return addresses;
+    }
+
+    /** Returns the default worker count for {@code hosts} that each have {@code coresPerHost}. It is the best of docs/scaling.md for 4 and 8 cores. */
+    public static int selectWorkerCount(int nodesPerSite, List<String> hosts, int coresPerHost) {
+        long nodeCount = (long) nodesPerSite * NodeIds.SITE_COUNT;
+        return (long) coresPerHost * Set.copyOf(hosts).size() >= LARGE_NODE_CORES * nodeCount
+                ? LARGE_NODE_WORKERS
+                : ClusterIdentity.DEFAULT_WORKERS;
     }
 
     private static void checkRange(String option, int value, int maximum) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the files of {@code init}, and their syncs with the JDK Flight Recorder. No node starts, so the host is never dialed. */
@@ -52,6 +53,20 @@ class ClusterInitializerTest {
         List<RecordedEvent> events = RecordingFile.readAllEvents(recordingFile);
         lastWriteTimes = findLastTimes(events, WRITE_EVENT);
         lastSyncTimes = findLastTimes(events, SYNC_EVENT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3, a, 32, 2",
+        "1, a, 40, 4",
+        "1, a b c d e, 7, 2",
+        "1, a b c d e, 8, 4",
+        "2, a b c d e, 8, 2",
+        "1, a a a a a, 8, 2"
+    })
+    void selectsWorkerCountByCoresPerNode(int nodesPerSite, String hosts, int coresPerHost, int expectedCount) {
+        assertThat(InitOptions.selectWorkerCount(nodesPerSite, List.of(hosts.split(" ", -1)), coresPerHost))
+                .isEqualTo(expectedCount);
     }
 
     @Test
