@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param siteIndex the site that gets them while it is healthy
  * @param nodes the first ready one gets all requests, which keeps a small bank's connections few; empty to use every node of the site
+ * @param maxConnectionCount the size of the bank's HTTP/1.1 pool for one node. Further requests wait for a connection.
  */
-public record Affinity(int siteIndex, List<Node> nodes) {
+public record Affinity(int siteIndex, List<Node> nodes, int maxConnectionCount) {
+    public Affinity(int siteIndex, List<Node> nodes) {
+        this(siteIndex, nodes, Integer.MAX_VALUE);
+    }
+
     /** Returns null if no node outside {@code excludedSiteIndex} is ready. */
     public @Nullable Node findReadyNode(NodeHealth health, int excludedSiteIndex) {
         for (Node node : nodes) {

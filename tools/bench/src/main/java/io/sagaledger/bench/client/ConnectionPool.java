@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,8 @@ final class ConnectionPool {
 
     private final List<Connection> openConnections = new ArrayList<>();
     private final List<Connection> unflushedConnections = new ArrayList<>();
+    private final int[] openCountsByNode;
+    private final int maxConnectionCount;
     private long flushCount;
 
     ConnectionPool(EventLoop eventLoop, ClientContext context, ClientConfig config, Connection.Listener listener) {
@@ -45,18 +48,26 @@ final class ConnectionPool {
                                 : ApplicationProtocolNames.HTTP_1_1);
         int nodesPerSite = context.cluster().getSites().getFirst().size();
         flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
+        openCountsByNode = new int[context.cluster().getNodes().size()];
+        maxConnectionCount = config.affinity() == null
+                ? Integer.MAX_VALUE
+                : config.affinity().maxConnectionCount();
         availableConnections = context.cluster().getNodes().stream()
                 .<Deque<Connection>>map(_ -> new ArrayDeque<>(1))
                 .toList();
     }
 
-    /** The caller must write one request to the connection. */
+    /** Returns null if the pool is exhausted. Otherwise the caller must write one request to the connection. */
+    @Nullable
     Connection acquireConnection(Node node) {
         Deque<Connection> available = availableConnections.get(node.index());
         while (!available.isEmpty() && available.getLast().isClosed()) {
             available.removeLast();
         }
         if (available.isEmpty()) {
+            if (openCountsByNode[node.index()] >= maxConnectionCount) {
+                return null;
+            }
             available.add(openConnection(node));
         }
         Connection connection = config.protocol() == Protocol.HTTP1 ? available.removeLast() : available.getLast();
@@ -75,7 +86,9 @@ final class ConnectionPool {
                 unflushedConnections.set(keptCount++, connection);
             }
         }
-        unflushedConnections.subList(keptCount, unflushedConnections.size()).clear();
+        while (unflushedConnections.size() > keptCount) {
+            unflushedConnections.removeLast();
+        }
     }
 
     /** With {@code eventLoopStalled}, answers may be waiting unread in the sockets, so silence proves nothing. */
@@ -97,6 +110,9 @@ final class ConnectionPool {
             }
         }
         openConnections.removeIf(Connection::isClosed);
+        Arrays.fill(openCountsByNode, 0);
+        openConnections.forEach(
+                connection -> openCountsByNode[connection.getNode().index()]++);
     }
 
     private Connection openConnection(Node node) {
@@ -108,6 +124,7 @@ final class ConnectionPool {
                 new Http1Connection(node, config, keepRawBody, listener, availableConnections.get(node.index())::add);
         };
         openConnections.add(connection);
+        openCountsByNode[node.index()]++;
         connection.openChannel(eventLoop, sslContext);
         return connection;
     }

@@ -29,9 +29,11 @@ public final class FailoverClient {
     /** After a longer gap between flushes, answers may be waiting unread in the sockets. */
     private static final long MAX_FLUSH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long TIMEOUT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private record Retry(long dueNanos, Operation operation) {}
+
+    private record WaitingRequest(List<? extends Operation> operations, boolean batch) {}
 
     private final long operationTimeoutNanos;
     private final BiConsumer<Node, Readiness> failureSink;
@@ -44,6 +46,9 @@ public final class FailoverClient {
 
     /** The retries that are due at the next flush. A retry storm has too many for a priority queue. */
     private final Queue<Operation> dueRetries = new ArrayDeque<>();
+
+    /** The requests that wait for a connection of an exhausted pool. */
+    private final Queue<WaitingRequest> waitingRequests = new ArrayDeque<>(1);
 
     private long lastFlushNanos;
     private long nextTimeoutCheckNanos = System.nanoTime();
@@ -91,6 +96,7 @@ public final class FailoverClient {
 
     /** Starts the retries that are due, writes buffered requests and closes connections that timed out. Returns true if nothing is outstanding. */
     public boolean flushConnections(long nowNanos) {
+        startWaitingRequests(nowNanos);
         while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
             dueRetries.add(retries.remove().operation());
         }
@@ -145,15 +151,50 @@ public final class FailoverClient {
     }
 
     private void startAttempt(Operation operation, long nowNanos) {
-        Node node = selectNode(operation);
-        operation.recordAttempt(node.siteIndex(), nowNanos);
-        connections.acquireConnection(node).writeOperation(operation);
+        if (!waitingRequests.isEmpty() || !tryWriteOperation(operation, nowNanos)) {
+            waitingRequests.add(new WaitingRequest(List.of(operation), false));
+        }
     }
 
     private void startBatchAttempt(List<? extends Operation> operations, long nowNanos) {
-        Node node = selectNode(operations.getFirst());
-        operations.forEach(operation -> operation.recordAttempt(node.siteIndex(), nowNanos));
-        connections.acquireConnection(node).writeBatch(operations);
+        if (!waitingRequests.isEmpty() || !tryWriteBatch(operations, nowNanos)) {
+            waitingRequests.add(new WaitingRequest(operations, true));
+        }
+    }
+
+    private void startWaitingRequests(long nowNanos) {
+        while (!waitingRequests.isEmpty()) {
+            WaitingRequest request = waitingRequests.element();
+            Operation first = request.operations().getFirst();
+            if (nowNanos - first.getScheduledNanos() >= operationTimeoutNanos) {
+                outstandingCount -= request.operations().size();
+                request.operations().forEach(operation -> operation.onResult(new Result(), nowNanos));
+            } else if (!(request.batch()
+                    ? tryWriteBatch(request.operations(), nowNanos)
+                    : tryWriteOperation(first, nowNanos))) {
+                return;
+            }
+            waitingRequests.remove();
+        }
+    }
+
+    private boolean tryWriteOperation(Operation operation, long nowNanos) {
+        Connection connection = connections.acquireConnection(selectNode(operation));
+        if (connection != null) {
+            operation.recordAttempt(connection.getNode().siteIndex(), nowNanos);
+            connection.writeOperation(operation);
+        }
+        return connection != null;
+    }
+
+    private boolean tryWriteBatch(List<? extends Operation> operations, long nowNanos) {
+        Connection connection = connections.acquireConnection(selectNode(operations.getFirst()));
+        if (connection != null) {
+            operations.forEach(
+                    operation -> operation.recordAttempt(connection.getNode().siteIndex(), nowNanos));
+            connection.writeBatch(operations);
+        }
+        return connection != null;
     }
 
     private Node selectNode(Operation operation) {

@@ -28,10 +28,11 @@ import io.sagaledger.bench.client.ResultParser;
 import io.sagaledger.bench.load.WorkerPool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The credit approval endpoints of all banks, for the connections of one worker. A post's path names its bank. */
@@ -40,6 +41,7 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     private static final int MAX_BODY_BYTES = 2 << 20;
     private static final String DECLINED_SUFFIX =
             "\",\"verdict\":\"declined\",\"reason_code\":\"" + PaymentReference.DECLINE_CODE + "\"}\n";
+    private static final Pattern SIGNATURE_TIME = Pattern.compile("t=(\\d{1,18})");
     private static final String PATH_PREFIX = "/banks/";
 
     private final BankWorker worker;
@@ -110,18 +112,19 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         var _ = context.close();
     }
 
+    /** Uses the post's own time, because a post can wait in the socket of a generator that is behind. */
     private boolean hasValidSignature(Bank bank, FullHttpRequest post) {
-        return verifiers
-                .computeIfAbsent(
-                        bank,
-                        _ -> new SignatureVerifier(worker.getContext()
-                                .credentialsByBank()
-                                .get(bank.index())
-                                .signingSecret()))
-                .isValid(
-                        post.headers().get(SignatureVerifier.HEADER_NAME, ""),
-                        ByteBufUtil.getBytes(post.content()),
-                        Instant.now().getEpochSecond());
+        String header = post.headers().get(SignatureVerifier.HEADER_NAME, "");
+        Matcher time = SIGNATURE_TIME.matcher(header);
+        return time.lookingAt()
+                && verifiers
+                        .computeIfAbsent(
+                                bank,
+                                _ -> new SignatureVerifier(worker.getContext()
+                                        .credentialsByBank()
+                                        .get(bank.index())
+                                        .signingSecret()))
+                        .isValid(header, ByteBufUtil.getBytes(post.content()), Long.parseLong(time.group(1)));
     }
 
     /** After its silence, a bank reads the posts that the nodes have not abandoned. */

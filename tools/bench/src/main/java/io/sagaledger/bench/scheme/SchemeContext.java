@@ -22,15 +22,28 @@ record SchemeContext(
         PaymentRecords records,
         LineChecker lines,
         ViolationLog violationLog) {
+    private static final int MIN_POOL_SIZE = 12;
+
+    /**
+     * In connections per payment per second, about three times what a bank uses when the cluster meets its target. Without a limit, a slow
+     * cluster causes so many TLS handshakes that the generator falls behind.
+     */
+    private static final double POOL_SIZE_PER_RATE = 1.5;
+
     String getToken(Bank bank) {
         return credentialsByBank.get(bank.index()).token();
     }
 
-    /** Returns where a bank sends its payments and reads. */
-    Affinity getRequestAffinity(Bank bank) {
-        return bank.protocol() == Protocol.HTTP1
-                ? getHomeAffinity(bank)
-                : new Affinity(homeSitesByBank.get(bank.index()), List.of());
+    /** Returns where a bank sends its payments and reads, if this generator sends {@code rate} payments per second for all banks. */
+    Affinity getRequestAffinity(Bank bank, double rate) {
+        int siteIndex = homeSitesByBank.get(bank.index());
+        if (bank.protocol() == Protocol.HTTP2) {
+            return new Affinity(siteIndex, List.of());
+        }
+        return new Affinity(
+                siteIndex,
+                getHomeAffinity(bank).nodes(),
+                MIN_POOL_SIZE + (int) (POOL_SIZE_PER_RATE * rate * bank.share()));
     }
 
     Affinity getHomeAffinity(Bank bank) {

@@ -88,11 +88,15 @@ final class SchemeDriver implements Scenario.Driver {
         BankWorker worker = workers.get(workerIndex);
         Recorder recorder = run.recorders().get(workerIndex);
         worker.getLoadWorker().getEventLoop().execute(() -> worker.startLoad(run.clock(), recorder));
+        double peakRate = phases.stream()
+                .mapToDouble(phase -> phase.rate() * phase.bursts().factor())
+                .max()
+                .orElseThrow();
         var payers = new PayerClients(
                 config.population().getBanks().size(),
                 bank -> worker.getLoadWorker()
                         .createClient(ClientConfig.createForBank(
-                                context.getToken(bank), bank.protocol(), context.getRequestAffinity(bank))));
+                                context.getToken(bank), bank.protocol(), context.getRequestAffinity(bank, peakRate))));
         var session = new PayerSession(
                 paymentsByWorker.get(workerIndex),
                 payers,
