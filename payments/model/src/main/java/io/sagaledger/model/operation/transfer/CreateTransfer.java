@@ -266,6 +266,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         return getOptions().payeeHint();
     }
 
+    @SuppressWarnings(
+            "ReferenceEquality") // A tail is immutable, and comparing its bytes would cost as much as decoding them.
     private Options getOptions() {
         int flags = record.getInt(FLAGS) & TAIL_FLAGS;
         if (flags == 0) {
