@@ -5,7 +5,7 @@ public final class SessionLimits {
     public static final int MAX_FRAME_BYTES = 64 << 20;
 
     /** Lane codes are below this number. */
-    static final int LANE_COUNT = 8;
+    public static final int LANE_COUNT = 9;
 
     /** The bytes of incomplete and early frames at which a receiver gives up the session. */
     static final long MAX_REASSEMBLY_BYTES = 2L * MAX_FRAME_BYTES;
