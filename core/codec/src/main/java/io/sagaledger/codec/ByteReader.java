@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link ByteWriter} wrote. Invalid input throws {@link MalformedDataException}. */
 public final class ByteReader {
-    private final byte[] bytes;
-    private final int limit;
+    private byte[] bytes;
+    private int limit;
     private int position;
 
     public ByteReader(byte[] bytes) {
@@ -149,6 +149,17 @@ public final class ByteReader {
     public ByteReader readSlice() {
         int length = readVarInt();
         return new ByteReader(bytes, skipBytes(length), length);
+    }
+
+    /** Like {@link #readSlice()}, but makes {@code target} that reader. */
+    public void readSlice(ByteReader target) {
+        int length = readVarInt();
+        target.position = skipBytes(length);
+        target.limit = position;
+        // Storing a reference in an old object costs a memory fence.
+        if (target.bytes != bytes) {
+            target.bytes = bytes;
+        }
     }
 
     public String readString() {

@@ -16,6 +16,7 @@ public final class ChannelExchange {
     private final HostContext context;
     private final ChannelLinks links;
     private final DestinationTable destinations;
+    private final ByteReader content = new ByteReader(new byte[0]);
     private final ResendGuard resends = new ResendGuard();
     private final ResendGuard resendRequests = new ResendGuard();
     private final @Nullable ChannelSender[] senders;
@@ -87,9 +88,11 @@ public final class ChannelExchange {
     private void readMessages(ChannelLink link, RowType type, ByteReader block) {
         while (block.hasRemaining()) {
             ChannelReceiver receiver = receivers[block.readVarInt()];
-            var message = new ChannelMessage(block.readVarInt(), block.readVarLong(), block.readSlice());
+            int source = block.readVarInt();
+            long sequence = block.readVarLong();
+            block.readSlice(content);
             if (receiver != null) {
-                receiver.onMessage(link, type, message);
+                receiver.onMessage(link, type, source, sequence, content);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.channel;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.worker.HostContext;
 
 /** The owner's end of the channels to its shard, for one epoch. It logs the messages without duplicates or gaps, and asks for missing ones. */
@@ -46,14 +47,13 @@ final class ChannelInbox {
     }
 
     /** Drops a message that the owner cannot take. Its source still has it, and probes the channel. */
-    void onMessage(ChannelLink link, boolean isRelayed, ChannelMessage message) {
-        int source = message.source();
-        if (!needsMessage(source, message.sequence())) {
+    void onMessage(ChannelLink link, boolean isRelayed, int source, long sequence, ByteReader content) {
+        if (!needsMessage(source, sequence)) {
             return;
         }
-        if (message.sequence() == proposedSequences[source] + 1) {
+        if (sequence == proposedSequences[source] + 1) {
             proposedSequences[source]++;
-            proposer.addMessage(message);
+            proposer.addMessage(source, sequence, content);
             if (isRelayed) {
                 // The relay was first, so it is still needed.
                 requestSubscription(link, source);

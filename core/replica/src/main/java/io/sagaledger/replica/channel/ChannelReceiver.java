@@ -76,19 +76,18 @@ public final class ChannelReceiver {
         sources.clear();
     }
 
-    void onMessage(ChannelLink link, RowType type, ChannelMessage message) {
+    void onMessage(ChannelLink link, RowType type, int source, long sequence, ByteReader content) {
         ChannelInbox ownerInbox = findInbox();
         if (ownerInbox != null) {
-            ownerInbox.onMessage(link, type == RowType.RELAYED_MESSAGE, message);
+            ownerInbox.onMessage(link, type == RowType.RELAYED_MESSAGE, source, sequence, content);
         } else if (type == RowType.MESSAGE_TO_RELAY) {
             ChannelLink leader = findLinkToLeader();
             if (leader != null) {
-                ByteReader content = message.content();
                 leader.addMessage(
                         RowType.RELAYED_MESSAGE,
                         shard,
-                        message.source(),
-                        message.sequence(),
+                        source,
+                        sequence,
                         content.getArray(),
                         content.getPosition(),
                         content.getRemaining());

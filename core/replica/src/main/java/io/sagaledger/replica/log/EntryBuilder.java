@@ -1,10 +1,10 @@
 package io.sagaledger.replica.log;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.RecordBlock;
 import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.replica.channel.ChannelControl;
-import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -51,10 +51,10 @@ public final class EntryBuilder {
         activatedLevel = level;
     }
 
-    /** Adds the next message of a channel, and its acknowledgement of the reverse channel if {@code acknowledges}. */
-    public void addMessage(ChannelMessage message, boolean acknowledges) {
-        addedBytes += message.content().getRemaining();
-        messages.addMessage(message, acknowledges);
+    /** Adds the next message of the channel from {@code source}, and consumes {@code content}. */
+    public void addMessage(int source, long sequence, ByteReader content) {
+        addedBytes += content.getRemaining();
+        messages.addMessage(source, sequence, content);
         if (messages.size() == RecordBlock.MAX_RECORD_COUNT) {
             endMessageBlock();
         }

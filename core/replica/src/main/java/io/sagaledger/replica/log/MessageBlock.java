@@ -5,8 +5,6 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.RecordBlock;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
-import io.sagaledger.replica.channel.ChannelMessage;
-import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineProtocol;
 
@@ -33,16 +31,16 @@ final class MessageBlock {
         return records.size();
     }
 
-    /** Adds {@code message}. Unless {@code acknowledges}, it trims no outbox, and a later message does that for it. */
-    void addMessage(ChannelMessage message, boolean acknowledges) {
-        ByteReader content = message.content().duplicate();
-        ChannelState.Header header = ChannelState.Header.readFrom(content);
+    /** Consumes {@code content}. Its acknowledgement is dropped, because the source logs those itself. */
+    void addMessage(int source, long sequence, ByteReader content) {
+        long acknowledgementOrEpoch = content.readVarLong();
+        long cutNumber = content.readVarLong();
         boolean isEpochMarker = !content.hasRemaining();
         Row envelope = records.addRecord(isEpochMarker ? EPOCH_MARKER_TYPE_CODE : content.readByte(), content);
-        envelope.set(SOURCE_SHARD, message.source());
-        envelope.set(SEQUENCE, message.sequence() & SEQUENCE_MASK);
-        envelope.set(ACKNOWLEDGED_SEQUENCE, acknowledges || isEpochMarker ? header.acknowledgedSequence() : 0);
-        envelope.set(CUT_NUMBER, header.cutNumber());
+        envelope.set(SOURCE_SHARD, source);
+        envelope.set(SEQUENCE, sequence & SEQUENCE_MASK);
+        envelope.set(ACKNOWLEDGED_SEQUENCE, isEpochMarker ? acknowledgementOrEpoch : 0);
+        envelope.set(CUT_NUMBER, cutNumber);
     }
 
     void moveTo(ByteWriter writer) {

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
@@ -8,7 +9,6 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.channel.ChannelControl;
-import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.channel.ChannelProposer;
 import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
@@ -221,8 +221,8 @@ final class Owner implements CallOwner, ChannelProposer {
     }
 
     @Override
-    public void addMessage(ChannelMessage message) {
-        entry.addMessage(message, false);
+    public void addMessage(int source, long sequence, ByteReader content) {
+        entry.addMessage(source, sequence, content);
         proposeIfFull();
     }
 

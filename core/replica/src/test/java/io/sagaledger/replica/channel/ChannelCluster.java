@@ -235,9 +235,7 @@ final class ChannelCluster {
         }
 
         @Override
-        public void addMessage(ChannelMessage message) {
-            int source = message.source();
-            long sequence = message.sequence();
+        public void addMessage(int source, long sequence, ByteReader content) {
             commitCommand(shard, state -> {
                 Objects.checkIndex(sequence - state.getAppliedSequence(source) - 1, 1);
                 state.recordApplied(source, 0);

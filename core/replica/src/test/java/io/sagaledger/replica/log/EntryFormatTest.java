@@ -8,7 +8,6 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.TestMessage;
 import io.sagaledger.replica.TestRequest;
-import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
@@ -41,18 +40,20 @@ class EntryFormatTest {
     @Test
     void encodesActivationThenMessagesThenWritesThenOtherCommands() {
         entry.addWrite(2, REQUEST_ID, new Principal(7, 9), new TestRequest(0x21));
-        entry.addMessage(createMessage(3, 0x301, "0a0b0111"), true);
+        addMessage(3, 0x301, "0a0b0111");
         entry.addWrite(2, REQUEST_ID + 1, Principal.OPERATOR, new TestRequest(0x22));
         entry.addRetry(4, 5);
         entry.addWrite(2, REQUEST_ID - 3, Principal.OPERATOR, new TestRequest(0x23));
         entry.addWrite(CommandSink.NO_ORIGIN, 0, Principal.OPERATOR, new TestRequest(0x24));
         entry.addTimers(6, 1024);
-        entry.addMessage(createMessage(129, 7, "060b"), false);
-        entry.addMessage(createMessage(129, 8, "0c0b0112"), false);
+        addMessage(129, 7, "060b");
+        addMessage(129, 8, "0c0b0112");
         entry.addCut(64);
         entry.addFeatureLevelActivation(3);
 
-        assertThat(HexFormat.of().formatHex(entry.takePayload())).isEqualTo(LEVEL_3_ENTRY);
+        // From level 5, only the epoch marker has a value in the column of the acknowledgements.
+        assertThat(HexFormat.of().formatHex(entry.takePayload()))
+                .isEqualTo(LEVEL_3_ENTRY.replace("00046a00", "00033000"));
         assertThat(entry.isEmpty()).isTrue();
     }
 
@@ -170,8 +171,7 @@ class EntryFormatTest {
                 : argument;
     }
 
-    private static ChannelMessage createMessage(int source, long sequence, String hex) {
-        return new ChannelMessage(
-                source, sequence, new ByteReader(HexFormat.of().parseHex(hex)));
+    private void addMessage(int source, long sequence, String hex) {
+        entry.addMessage(source, sequence, new ByteReader(HexFormat.of().parseHex(hex)));
     }
 }
