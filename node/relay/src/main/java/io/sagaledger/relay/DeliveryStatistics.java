@@ -1,19 +1,27 @@
 package io.sagaledger.relay;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** What one relay has delivered to each participant. The relay's thread writes it, and any thread may read it. */
 public final class DeliveryStatistics {
+    /** The inclusive upper bounds of the buckets of verdict times. One more bucket has no bound. */
+    public static final List<Integer> VERDICT_BOUNDS_MILLIS = List.of(100, 250, 500, 1_000, 1_500, 2_000, 3_000, 5_000);
+
     /** The totals of one participant. */
     public static final class Counters {
         private static final int POSTS = LineKind.values().length;
         private static final int FAILED_POSTS = POSTS + 1;
         private static final int ANSWER_MICROS = POSTS + 2;
+        private static final int VERDICT_MILLIS = POSTS + 3;
+        private static final int FIRST_VERDICT_BUCKET = POSTS + 4;
 
-        private final AtomicLongArray values = new AtomicLongArray(ANSWER_MICROS + 1);
+        private final AtomicLongArray values =
+                new AtomicLongArray(FIRST_VERDICT_BUCKET + VERDICT_BOUNDS_MILLIS.size() + 1);
 
         void recordPost(boolean isAnswered) {
             addValue(POSTS, 1);
@@ -23,6 +31,13 @@ public final class DeliveryStatistics {
         void recordDelivery(RelayedBatch batch, long answerNanos) {
             for (LineKind kind : batch.kinds) {
                 addValue(kind.ordinal(), 1);
+            }
+            for (int millis : batch.verdictMillis) {
+                if (millis > 0) {
+                    int index = Collections.binarySearch(VERDICT_BOUNDS_MILLIS, millis);
+                    addValue(FIRST_VERDICT_BUCKET + (index < 0 ? -index - 1 : index), 1);
+                    addValue(VERDICT_MILLIS, millis);
+                }
             }
             addValue(ANSWER_MICROS, batch.requests.size() * (answerNanos / 1_000));
         }
@@ -42,6 +57,21 @@ public final class DeliveryStatistics {
         /** Returns the lines of {@code kind} in answered posts, or with an acknowledgement. */
         public long getLineCount(LineKind kind) {
             return values.get(kind.ordinal());
+        }
+
+        /** Returns the verdicts on credits in one bucket of {@link #VERDICT_BOUNDS_MILLIS}. Each counts when its notice is delivered. */
+        public long getVerdictCount(int bucket) {
+            return values.get(FIRST_VERDICT_BUCKET + bucket);
+        }
+
+        public long getVerdictCount() {
+            return IntStream.rangeClosed(0, VERDICT_BOUNDS_MILLIS.size())
+                    .mapToLong(this::getVerdictCount)
+                    .sum();
+        }
+
+        public double getVerdictSeconds() {
+            return values.get(VERDICT_MILLIS) / 1e3;
         }
 
         /** Returns the sum of the times until the response or the acknowledgement, over the delivered requests. */

@@ -2,18 +2,22 @@ package io.sagaledger.relay;
 
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
+import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
 
 /** What a line asks or reports, as far as a relay needs to know. */
 public enum LineKind implements Coded {
     REQUEST(0),
     CREDITED(1),
-    /** The notified participant has declined the payment, or was unavailable. */
+    /** The notified participant has declined the payment. */
     DECLINED(2),
     EXPIRED(3),
     /** Any other compensation. */
-    CANCELED(4);
+    CANCELED(4),
+    /** Declined with AB08, because the notified payee was offline. */
+    OFFLINE(5);
 
     static final CodeTable<LineKind> CODES = CodeTable.of(LineKind.class);
 
@@ -24,13 +28,22 @@ public enum LineKind implements Coded {
     }
 
     static LineKind of(ApprovalTask task) {
-        Reason reason = task.description() == null ? null : task.description().reason();
+        ApprovalTask.Description description = task.description();
         return switch (task.type()) {
             case REQUEST -> REQUEST;
             case CREDIT_NOTICE -> CREDITED;
-            case CANCEL_NOTICE ->
-                reason == task.role().getDeclineReason() ? DECLINED : reason == Reason.EXPIRED ? EXPIRED : CANCELED;
+            case CANCEL_NOTICE -> description == null ? CANCELED : classifyCancel(task.role(), description);
         };
+    }
+
+    private static LineKind classifyCancel(ApprovalRole role, ApprovalTask.Description description) {
+        if (description.reason() != role.getDeclineReason()) {
+            return description.reason() == Reason.EXPIRED ? EXPIRED : CANCELED;
+        }
+        return ApproveStep.OFFLINE_PAYEE_REASON_CODE.equals(
+                        description.details().attributes().getReasonCode())
+                ? OFFLINE
+                : DECLINED;
     }
 
     @Override

@@ -61,8 +61,14 @@ final class OutgoingFrame {
         writer.writeVarLong(lineCount);
         for (int index = 0; index < lineCount; index++) {
             ApprovalTask task = batch.getTask(index);
-            writer.writeCode(LineKind.of(task));
-            if (!task.isNotice()) {
+            LineKind kind = LineKind.of(task);
+            writer.writeCode(kind);
+            if (task.isNotice()) {
+                writer.writeVarLong(
+                        task.description() == null || kind == LineKind.OFFLINE
+                                ? 0
+                                : task.description().verdictMillis());
+            } else {
                 task.id().writeTo(writer);
                 writer.writeVarLong(batch.calls().getEpoch(index));
             }

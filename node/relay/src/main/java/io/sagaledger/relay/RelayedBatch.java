@@ -17,6 +17,10 @@ final class RelayedBatch {
     final boolean isPulled;
     final EndpointBatch.MergeGroup mergeGroup;
     final LineKind[] kinds;
+
+    /** By line, as in {@code ApprovalTask.Description}. */
+    final int[] verdictMillis;
+
     final List<Request> requests = new ArrayList<>(0);
 
     /** Reads a batch of {@code frame} up to the length of its text. */
@@ -27,10 +31,13 @@ final class RelayedBatch {
         isPulled = reader.readBoolean();
         mergeGroup = reader.readCode(EndpointBatch.MergeGroup.CODES);
         kinds = new LineKind[reader.readCount()];
+        verdictMillis = new int[kinds.length];
         for (int line = 0; line < kinds.length; line++) {
             kinds[line] = reader.readCode(LineKind.CODES);
             if (kinds[line] == LineKind.REQUEST) {
                 requests.add(new Request(TransferId.readFrom(reader), reader.readVarLong()));
+            } else {
+                verdictMillis[line] = reader.readVarInt();
             }
         }
     }

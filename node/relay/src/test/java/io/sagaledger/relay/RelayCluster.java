@@ -228,6 +228,10 @@ final class RelayCluster {
                 3,
                 4,
                 null);
+        return addTask(node, task, group, epoch);
+    }
+
+    Batch addTask(int node, ApprovalTask task, EndpointBatch.MergeGroup group, long epoch) {
         Node owner = nodes.get(node);
         var batch = new Batch(task, owner.settings, group, epoch);
         owner.client.sendBatch(batch, owner.getNanoTime());

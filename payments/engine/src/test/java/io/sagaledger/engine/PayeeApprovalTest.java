@@ -69,9 +69,11 @@ class PayeeApprovalTest {
         assertThat(waiting.state()).isEqualTo(TransferState.APPROVING);
         assertThat(waiting.capturedAmount()).isZero();
         cluster.assertBalances(payee, 0, 0);
+        cluster.advanceTime(400);
 
         Response.Transfer completed = cluster.runSaga(createVerdict(waiting.id(), true, 1));
 
+        assertThat(owner.tasks.getLast().description().verdictMillis()).isBetween(400, 420);
         assertThat(completed.steps())
                 .map(Step::name)
                 .containsExactly(

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The participants' availability, answer times and outcomes. A participant has at most eight series at each node that relays its lines,
+ * The participants' availability, answer times and outcomes. A participant has eleven series at each node that relays its lines,
  * and two more in the whole cluster, so no label depends on a URL, a reason code or a bucket.
  */
 public final class ApprovalMetrics {
@@ -51,6 +51,14 @@ public final class ApprovalMetrics {
                 "approval_answer_seconds",
                 "Sum over the delivered requests of the time until the response or the acknowledgement",
                 () -> collectCounter(Counters::getAnswerSeconds));
+        registry.addLabelledCounter(
+                "approval_verdicts",
+                "Verdicts on credits whose notices are delivered",
+                () -> collectCounter(Counters::getVerdictCount));
+        registry.addLabelledCounter(
+                "approval_verdict_seconds",
+                "Sum over those verdicts of the time from the previous step",
+                () -> collectCounter(Counters::getVerdictSeconds));
         registry.addLabelledCounter(
                 "approval_lines", "Delivered requests, and delivered notices by outcome", this::collectLineCounts);
         registry.addLabelledGauge(

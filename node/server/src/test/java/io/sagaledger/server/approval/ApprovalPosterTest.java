@@ -122,7 +122,7 @@ class ApprovalPosterTest {
         var details = new SagaDetails(
                 PackedKey.of("key"), "a \"b\"\n", null, TransferAttributes.of(Metadata.of(Map.of("e2e", "é")), false));
         var description =
-                new ApprovalTask.Description(TransferKind.TRANSFER, CurrencyCodes.toNumber("EUR"), null, details);
+                new ApprovalTask.Description(TransferKind.TRANSFER, CurrencyCodes.toNumber("EUR"), null, details, 0);
         var task = new ApprovalTask(
                 ApprovalTask.Type.REQUEST, ApprovalRole.PAYEE, 1, 2, ID, 1, 2, 500, 1_500, description);
         var participant = new Settings.Participant(1, "bank", null, "secret").withCreditApprovalUrl(url);

@@ -270,8 +270,8 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
-    /** Returns whether a notice to a payer stores the payee's participant. */
-    public boolean storesPayeeInNotices() {
+    /** Returns whether a notice to a payer stores the payee's participant, and one to a payee how long its verdict took. */
+    public boolean storesPayeeFieldsInNotices() {
         return isAtLeast(LEVEL_5);
     }
 

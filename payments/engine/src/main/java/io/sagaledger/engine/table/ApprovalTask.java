@@ -42,12 +42,17 @@ public record ApprovalTask(
         CREDIT_NOTICE
     }
 
-    /** The fields that the notices of feature levels 1 and 2 lack. */
+    /**
+     * The fields that the notices of feature levels 1 and 2 lack.
+     *
+     * @param verdictMillis for statistics: in a notice to a payee, the log time from the previous step to its verdict; otherwise 0
+     */
     public record Description(
             TransferKind kind,
             long currencyNumber,
             @Nullable Reason reason,
-            SagaDetails details) {}
+            SagaDetails details,
+            int verdictMillis) {}
 
     public static ApprovalTask createRequest(ApprovalRole role, TransferRecord transfer) {
         return new ApprovalTask(
@@ -63,7 +68,11 @@ public record ApprovalTask(
                 transfer.getAmount(),
                 transfer.getDeadlineMillis(),
                 new Description(
-                        transfer.getKind(), transfer.getCurrencyNumber(), transfer.getReason(), transfer.getDetails()));
+                        transfer.getKind(),
+                        transfer.getCurrencyNumber(),
+                        transfer.getReason(),
+                        transfer.getDetails(),
+                        0));
     }
 
     @Override

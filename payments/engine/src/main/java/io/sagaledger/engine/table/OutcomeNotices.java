@@ -9,6 +9,7 @@ import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
@@ -18,6 +19,7 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.replica.machine.Effect;
@@ -73,6 +75,10 @@ public final class OutcomeNotices {
     private static final RowField REASON = LAYOUT.addField(Byte.SIZE);
 
     private static final RowField DETAILS_HANDLE = LAYOUT.addField(Integer.SIZE);
+
+    /** In a notice to a payee. It is 0 without a verdict, and below feature level 5. */
+    private static final RowField VERDICT_MILLIS = LAYOUT.addField(15);
+
     private static final int CURRENCY = LAYOUT.addColumn();
     private static final int KEY_HIGH_BITS = LAYOUT.addColumn();
     private static final int KEY_LOW_BITS = LAYOUT.addColumn();
@@ -106,8 +112,12 @@ public final class OutcomeNotices {
         Row row = notices.findOrInsert(key);
         row.set(KEY_HASH, transfer.getKeyHash());
         PARTICIPANT.set(row, transfer.getParticipantId(role));
-        if (role == ApprovalRole.PAYER && context.getRules().storesPayeeInNotices()) {
-            PAYEE_PARTICIPANT.set(row, Math.max(0, transfer.getReportedPayeeParticipantId()));
+        if (context.getRules().storesPayeeFieldsInNotices()) {
+            if (role == ApprovalRole.PAYER) {
+                PAYEE_PARTICIPANT.set(row, Math.max(0, transfer.getReportedPayeeParticipantId()));
+            } else {
+                VERDICT_MILLIS.set(row, measureVerdictMillis(transfer));
+            }
         }
         row.set(PAYER, transfer.getPayer());
         row.set(PAYEE, transfer.getPayee());
@@ -119,6 +129,22 @@ public final class OutcomeNotices {
         countUsage(row, 1);
         context.getStateHash().add(key, notices.size());
         context.emitEffect(new Effect.CallEndpoint(() -> createTask(row)));
+    }
+
+    private static long measureVerdictMillis(TransferRecord transfer) {
+        Stamp verdict = transfer.findStep(Step.Name.PAYEE_APPROVE);
+        if (verdict == null) {
+            return 0;
+        }
+        long requestMillis = Math.max(
+                getStepMillis(transfer, Step.Name.HOLD),
+                Math.max(getStepMillis(transfer, Step.Name.APPROVE), getStepMillis(transfer, Step.Name.RESOLVE_PAYEE)));
+        return Math.clamp(verdict.timeMillis() - requestMillis, 1, VERDICT_MILLIS.mask());
+    }
+
+    private static long getStepMillis(TransferRecord transfer, Step.Name name) {
+        Stamp stamp = transfer.findStep(name);
+        return stamp == null ? 0 : stamp.timeMillis();
     }
 
     private void storeDescription(Row row, TransferRecord transfer) {
@@ -269,7 +295,8 @@ public final class OutcomeNotices {
                 getDetailsHandle(row) == SlotTable.NO_SLOT
                         ? new SagaDetails(
                                 new PackedKey(row.get(KEY_HIGH_BITS), row.get(KEY_LOW_BITS), null), null, null)
-                        : SagaDetails.decode(details.get(getDetailsHandle(row))));
+                        : SagaDetails.decode(details.get(getDetailsHandle(row))),
+                (int) VERDICT_MILLIS.get(row));
     }
 
     private static int getParticipantId(Row row) {
