@@ -5,8 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 
 /**
  * What a replica persists about the committed part of its log. No acknowledgement waits for it. After a restart it distinguishes
- * committed entries that a new generation abandoned, which are set aside and reported, from entries that never committed. It trails
- * the commits, so after a forced recovery every later entry counts as committed.
+ * committed entries that a new generation abandoned, which are set aside and reported, from entries that never committed.
  */
 record CommitRecord(int group, EntryId committed, Lineage lineage) {
     static CommitRecord createInitial(int group) {

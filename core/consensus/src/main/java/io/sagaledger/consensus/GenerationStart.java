@@ -38,16 +38,15 @@ final class GenerationStart {
     boolean tryEnterTerm(Collection<Message.RecoveryReply> replies) {
         long term = state.getTerm();
         long wallMillis = state.node.clusterClock.getWallMillis();
-        boolean forced = isGenerationPending() && Generations.isForced(term);
         if (Generations.selectFirstTerm(term, wallMillis) > wallMillis) {
-            if (isTermOfConcurrentRecovery(replies) && forced == Generations.isForced(term)) {
+            if (isTermOfConcurrentRecovery(replies)) {
                 return true;
             }
             if (term <= wallMillis + MAX_AWAITED_LEAD_MILLIS) {
                 return false;
             }
         }
-        state.setTermAndVote(Generations.selectRecoveryTerm(term, wallMillis, forced), NodeIds.NONE);
+        state.setTermAndVote(Generations.selectFirstTerm(term, wallMillis), NodeIds.NONE);
         return true;
     }
 

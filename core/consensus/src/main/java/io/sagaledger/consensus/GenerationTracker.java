@@ -61,8 +61,8 @@ final class GenerationTracker {
     }
 
     /**
-     * Returns whether the entries that {@code fork} lacks may be overwritten. After a forced recovery they count as committed, and
-     * {@code newestGeneration} fences this replica. After any other they need a durable copy first.
+     * Returns whether the entries that {@code fork} lacks may be overwritten. They need a durable copy first. If they are known to be
+     * committed, {@code newestGeneration} fences this replica.
      */
     private boolean checkTail(Lineage.Fork fork, long newestGeneration) {
         EntryId last = log.getLastId();
@@ -70,7 +70,7 @@ final class GenerationTracker {
             return true;
         }
         long committedIndex = getCommittedId().index();
-        if (Generations.isForced(fork.generation()) || committedIndex == last.index()) {
+        if (committedIndex == last.index()) {
             fencingGeneration = newestGeneration;
             return false;
         }

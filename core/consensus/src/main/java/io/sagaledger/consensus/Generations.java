@@ -8,7 +8,9 @@ public final class Generations {
     /** Far more than the elections that can fail in a row. A false detection would only cost a check of the channels. */
     private static final long MIN_TERM_JUMP = 10_000;
 
-    /** A recovery's first term is in the lower half of a block of this size, or in the upper half if it was forced. Elections add a few. */
+    private static final long FORCED_TERM_SPREAD = 1_000;
+
+    /** Release 0.4.0 put a recovery's first term in the lower half of a block of this size, or in the upper half if it was forced. */
     private static final long TERM_BLOCK_SIZE = 128;
 
     /** Exceeds the elections that usually precede a generation's first entry. A generation that needs more counts as possibly forced. */
@@ -26,23 +28,20 @@ public final class Generations {
         return Math.max(currentTerm + 2 * MIN_TERM_JUMP, wallMillis);
     }
 
-    /** Returns the generation of a forced recovery whose participants have terms up to {@code maxTerm}. */
-    public static long selectForcedTerm(long maxTerm, long wallMillis) {
-        return selectRecoveryTerm(maxTerm, wallMillis, true);
+    /**
+     * Returns the generation of the forced recovery {@code recoveryId}, which must be positive. While terms are ahead of the clock, every recovery from
+     * {@code maxTerm} counts from it. This one lies between the unforced generations that it has missed, and probably differs from the forced ones.
+     */
+    public static long selectForcedTerm(long maxTerm, long wallMillis, long recoveryId) {
+        return selectFirstTerm(maxTerm + MIN_TERM_JUMP / 2, wallMillis) + recoveryId % FORCED_TERM_SPREAD;
     }
 
-    /** Like {@link #selectFirstTerm}, and records in the term whether the recovery is {@code forced}. */
-    static long selectRecoveryTerm(long currentTerm, long wallMillis, boolean forced) {
-        long blockStart = Math.ceilDiv(selectFirstTerm(currentTerm, wallMillis), TERM_BLOCK_SIZE) * TERM_BLOCK_SIZE;
-        return blockStart + (forced ? TERM_BLOCK_SIZE / 2 : 0);
-    }
-
-    /** Returns whether {@code generation} may lack committed entries without any rollback. The result is arbitrary for one that 0.3.0 started. */
-    public static boolean isForced(long generation) {
+    /** Returns whether {@code generation} was forced, if release 0.4.0 started it. Later releases record that in its first entry. */
+    public static boolean isForcedByLevel4Term(long generation) {
         return generation % TERM_BLOCK_SIZE >= TERM_BLOCK_SIZE / 2;
     }
 
-    /** Like {@link #isForced}, but also true for the terms that an unforced recovery of this release is unlikely to reach, as most of 0.3.0's are. */
+    /** Like {@link #isForcedByLevel4Term}, but also true for the terms that an unforced recovery of 0.4.0 is unlikely to reach, as most of 0.3.0's are. */
     public static boolean mayBeForced(long generation) {
         return generation % TERM_BLOCK_SIZE > MAX_ELECTION_COUNT;
     }

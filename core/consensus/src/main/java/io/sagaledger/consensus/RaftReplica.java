@@ -230,7 +230,8 @@ final class RaftReplica {
         election.resetBackoff();
         node.clusterClock.updateOffset();
         leadership = new Leadership(state, commits);
-        leadership.appendPayload(FIRST_ENTRY_PAYLOAD);
+        PlannedRecovery plan = node.plannedRecovery;
+        leadership.appendPayload(plan.isAwaitedBy(state.log.getLastId()) ? plan.firstPayload() : FIRST_ENTRY_PAYLOAD);
     }
 
     private void finishRecovery() {

@@ -385,7 +385,7 @@ class GenerationTest {
     /** The absent sites crash before they record the commit. */
     @ParameterizedTest
     @ValueSource(ints = {600, 5_000})
-    void fencesReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
+    void keepsTheEntriesOfAReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
         cluster.isolateNodes(3, 4);
         cluster.commitEntries(0, 1);
         LogPosition acknowledged = members.getFirst().delivered.get(0);
@@ -402,6 +402,7 @@ class GenerationTest {
         List<LogEntry> keptEntries =
                 new ArrayList<>(members.getFirst().consensus.findCommittedEntries(0, 0, Long.MAX_VALUE));
         members.getFirst().fencedReplicas.forEach(fenced -> keptEntries.addAll(fenced.entries()));
+        members.getFirst().savedTails.forEach(tail -> keptEntries.addAll(tail.entries()));
         assertThat(keptEntries).map(EntryId::of).contains(EntryId.of(acknowledged));
     }
 

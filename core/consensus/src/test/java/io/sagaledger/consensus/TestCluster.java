@@ -263,8 +263,9 @@ final class TestCluster {
         var plan = new PlannedRecovery(
                 nowMillis,
                 Generations.selectForcedTerm(
-                        maxTerm, participants.getFirst().consensus.getWallMillis()),
-                participants.stream().map(node -> node.id).collect(Collectors.toSet()));
+                        maxTerm, participants.getFirst().consensus.getWallMillis(), nowMillis),
+                participants.stream().map(node -> node.id).collect(Collectors.toSet()),
+                new byte[0]);
         for (TestNode node : participants) {
             node.crashProcess();
             node.disk.recovery = plan;
@@ -286,7 +287,7 @@ final class TestCluster {
                 node.crashProcess();
                 node.setAsideDisks.add(node.disk);
                 var empty = new TestDisk();
-                empty.recovery = new PlannedRecovery(plan.id(), plan.generation(), Set.of());
+                empty.recovery = new PlannedRecovery(plan.id(), plan.generation(), Set.of(), plan.firstPayload());
                 node.restartWithDisk(empty, DiskState.LOST);
             }
         }

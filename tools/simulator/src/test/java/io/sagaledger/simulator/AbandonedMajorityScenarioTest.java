@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.consensus.NodeIds;
@@ -12,6 +11,7 @@ import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
 import io.sagaledger.simulator.runtime.InvariantViolationException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -52,18 +52,31 @@ class AbandonedMajorityScenarioTest {
     @ExpectedToFail(value = "F263", withExceptions = MultipleFailuresError.class)
     void commitsNothingAtOmittedNodesThatAreCutOff() {
         scenario.getNodes("s3n1", "s4n1", "s5n1").forEach(SimulatedNode::crashProcess);
+        scenario.runFor(SECOND);
 
-        // The checker reports the first entry that the abandoned ledger commits.
-        var violation = catchThrowableOfType(InvariantViolationException.class, this::acceptsPaymentAfterReturn);
+        boolean committed = commitsAfterReturn();
 
-        assertAll(() -> assertThat(violation).isNull());
+        assertAll(() -> assertThat(committed).isFalse());
+    }
+
+    /** The checker can report an entry of the abandoned ledger before the payment has its result. */
+    private boolean commitsAfterReturn() {
+        try {
+            return acceptsPaymentAfterReturn();
+        } catch (InvariantViolationException _) {
+            return true;
+        }
     }
 
     private boolean acceptsPaymentAfterReturn() {
         omitted.forEach(SimulatedNode::startProcess);
-        scenario.runFor(50 * MILLISECOND);
-        Operation payment = scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 1));
-        scenario.runFor(10 * SECOND);
-        return payment.getResponse() instanceof Response.Transfer;
+        List<Operation> payments = new ArrayList<>();
+        for (int attempt = 0; attempt < 60; attempt++) {
+            scenario.runFor(50 * MILLISECOND);
+            payments.add(scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 1)));
+        }
+        scenario.runFor(5 * SECOND);
+        // The recovered ledger has neither account.
+        return payments.stream().anyMatch(payment -> payment.getResponse() instanceof Response.Transfer);
     }
 }

@@ -28,7 +28,9 @@ enum CommandType implements Coded {
     /** What {@link io.sagaledger.replica.ShardStore#applyArchiveUpdate} reads. */
     ARCHIVE_UPDATE(26),
     /** One {@link io.sagaledger.replica.channel.ChannelControl}. */
-    CHANNEL_CONTROL(30);
+    CHANNEL_CONTROL(30),
+    /** No body. The only command of the first entry of a generation that an operator has forced. */
+    FORCED_GENERATION(40);
 
     static final int MIN_CODE = 16;
 

@@ -68,4 +68,7 @@ public final class CutScanner implements EntrySink {
 
     @Override
     public void flushCommands() {}
+
+    @Override
+    public void addForcedGeneration() {}
 }

@@ -91,7 +91,9 @@ public final class EntryApplier implements EntrySink {
         state.beginEntry(entry);
         if (Generations.startsGeneration(previous.term(), entry.term())) {
             channels.startGeneration(shard, entry.term(), previous.timeMillis(), machine.getFeatureLevel());
-            awaitPeers(position -> Generations.isForced(position.generation()));
+            if (machine.getFeatureLevel() < FeatureLevel.LEVEL_5) {
+                awaitPeers(position -> Generations.isForcedByLevel4Term(position.generation()));
+            }
         }
         try {
             decoder.decodeEntry(entry.payload(), this);
@@ -114,6 +116,11 @@ public final class EntryApplier implements EntrySink {
             machine.activateFeatureLevel(level);
             awaitPeers(position -> !tracksPeers && position.mayFollowForcedRecovery(machine.getChannelReconciler()));
         }
+    }
+
+    @Override
+    public void addForcedGeneration() {
+        awaitPeers(_ -> true);
     }
 
     /** Lets the machine await the suspended peers whose position satisfies {@code filter}. */

@@ -48,6 +48,7 @@ public final class EntryDecoder {
             case WRITES -> decodeWrites(body, commands);
             case RETRY -> commands.addRetry(body.readByte(), body.readLong());
             case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
+            case FORCED_GENERATION -> commands.addForcedGeneration();
             case CUT -> commands.addCut(body.readVarLong());
             case ARCHIVE_UPDATE -> {
                 commands.addArchiveUpdate(body.duplicate());

@@ -22,6 +22,8 @@ interface EntrySink extends CommandSink {
 
     void addArchiveUpdate(ByteReader update);
 
+    void addForcedGeneration();
+
     /** Finishes with the messages so far, whose rows the decoder is about to reuse. */
     void flushCommands();
 

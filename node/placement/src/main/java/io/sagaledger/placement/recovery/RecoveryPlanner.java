@@ -137,7 +137,7 @@ final class RecoveryPlanner {
         long maxTerm = participants.stream().mapToLong(Inventory::getMaxTerm).reduce(base.generation(), Math::max);
         long[] wallMillis =
                 participants.stream().mapToLong(Inventory::wallMillis).sorted().toArray();
-        long generation = Generations.selectForcedTerm(maxTerm, wallMillis[wallMillis.length / 2]);
+        long generation = Generations.selectForcedTerm(maxTerm, wallMillis[wallMillis.length / 2], recoveryId);
         return new RecoveryIdentity(recoveryId, generation, base.baseId(), base.baseGeneration(), ancestorIds);
     }
 }

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.PlannedRecovery;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.ClusterMapCodec;
 import io.sagaledger.placement.wire.RecoveryStateMessage;
+import io.sagaledger.replica.log.ForcedGenerationEntry;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +22,8 @@ public record RecoveryState(RecoveryIdentity identity, Set<Integer> participants
     }
 
     PlannedRecovery toPlannedRecovery() {
-        return new PlannedRecovery(identity.id(), identity.generation(), participants);
+        return new PlannedRecovery(
+                identity.id(), identity.generation(), participants, ForcedGenerationEntry.encodePayload());
     }
 
     static RecoveryState fromMessage(RecoveryStateMessage message) {
