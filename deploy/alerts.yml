@@ -83,7 +83,7 @@ groups:
         expr: sagaledger_set_aside_replicas > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} holds committed writes that the cluster lost"
+          summary: "{{ $labels.instance }} has set aside data with writes that the cluster may have lost"
       - alert: SagaledgerLogTailAbandoned
         expr: sagaledger_abandoned_tails > 0
         labels: {severity: warning}

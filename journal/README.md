@@ -47,6 +47,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [Recovery of a replica with a lost or old disk](recovery.md)
 - [Generations: recovering without every site](generations.md)
+- [A forced recovery has an identity](recovery-identity.md)
 - [Reconciling channels after a shard loses entries](channel-reconciliation.md)
 - [Repairing what a forced recovery lost](loss-repair.md)
 - [Identifiers after a loss](lost-identifiers.md)

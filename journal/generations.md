@@ -1,5 +1,7 @@
 # Generations: recovering without every site
 
+Since 0.5.0 a forced recovery also has [an identity](recovery-identity.md), and absent nodes do not return with their data.
+
 ## Problem
 
 `force-recovery` let three sites continue with a shorter log in the next ordinary term. The absent sites had used the same terms for other

@@ -23,3 +23,7 @@ Such a move must be started again after the recovery. The source reports its las
 ## Tests
 
 `UnfinishedMoveScenarioTest.forcedRecoveryKeepsWhatOnlyTheSourceHolds`, the `forcedRecoveryPrefersTheSource` tests beside it, and `NodeRemovalTest.forcesNoRecoveryBeforeABlockedMoveIsReverted`.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). The plan gives each site's vote to its participant with the greatest log, also if the destination is down. The gossip of retained logs and the command's wait for reverts are deleted. Test: `UnfinishedMoveScenarioTest.forcedRecoveryUsesTheSourceOfAMoveWhoseDestinationIsDown`.

@@ -45,3 +45,7 @@ On real processes, a second reboot with a site away took 12.6 to 18.6 s, where t
 ## Tests
 
 `GenerationOrderTest`. Its two cases of missed recoveries failed before the fix. [F239](F239-forced-generation-while-terms-are-ahead.md) remains.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). A returning node is never compared with the forced generation. The wait for the clock stays, because it keeps epochs and transfer ids from repeating.

@@ -1,6 +1,6 @@
 # F239: A forced generation can be lower than a missed one while terms are ahead of the clock
 
-Open. Found by a model while it fixed [F238](F238-forced-generation-below-a-missed-one.md), and shown only in the consensus module's harness.
+Found by a model while it fixed [F238](F238-forced-generation-below-a-missed-one.md), and shown only in the consensus module's harness.
 
 ## How it shows
 
@@ -27,3 +27,7 @@ Starting the absent nodes with empty disks avoids the fence.
 ## Tests
 
 `GenerationOrderTest.keepsAForcedGenerationWhileAllTermsAreAheadOfTheClock` is expected to fail.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). The returning node has another id and returns empty, whatever its generation. The test now passes, and asserts that the forced generation is the lower one. `LostClusterMapScenarioTest.keepsALaterChangeIfTheLostGenerationsClocksWereAhead` runs the production logic.

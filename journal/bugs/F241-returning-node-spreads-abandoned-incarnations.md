@@ -37,3 +37,7 @@ Two designs were rejected without being built:
 
 The incarnation of a forced site takes 9 bytes instead of 1 to 4 in each envelope, summary and hard state. A replacement that announces after the command cannot void that incarnation, so if
 its move is then reverted, the kept replica recovers as a lost one.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). No returning node brings an incarnation, so incarnations no longer jump to the wall time.

@@ -1,6 +1,6 @@
 # F242: A node that joins a forced generation can make a healthy replica recover again
 
-Open. Found while fixing [F241](F241-returning-node-spreads-abandoned-incarnations.md), in the consensus tests.
+Found while fixing [F241](F241-returning-node-spreads-abandoned-incarnations.md), in the consensus tests.
 
 ## How it shows
 
@@ -22,3 +22,7 @@ and every shard stayed blocked for the 40 s observed. The likely cause is the on
 ## Test
 
 `AbandonedIncarnationTest.keepsAVoterThatRecoveredAfterTheCommandWhenAReturningSiteJoins`, which is expected to fail.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). No returning node brings an incarnation. The test now passes.

@@ -34,3 +34,7 @@ After any recovery without all sites, map versions have 11 digits. A change that
 
 `LostClusterMapScenarioTest`. Its three `keeps` tests fail without the fix, and one of them fails without the second commit.
 The tester's case passes on real processes, also at level 3 with the returning and the replaced node on 0.3.0.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). Each recovery id has its own maps, so a map's version no longer follows the settings version.

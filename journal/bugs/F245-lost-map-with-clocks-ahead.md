@@ -1,6 +1,6 @@
 # F245: A lost cluster map prevails if the lost generation's clocks were ahead
 
-Open. Found by a model from reading the code while it fixed [F244](F244-absent-node-reverts-cluster-map.md), and not run on real processes.
+Found by a model from reading the code while it fixed [F244](F244-absent-node-reverts-cluster-map.md), and not run on real processes.
 
 ## How it shows
 
@@ -19,3 +19,7 @@ Preferring the committed map to a higher version would discard the reverts that 
 ## Test
 
 `ClusterMapTest.prefersACommittedMapToOneOfALostGenerationWhoseClocksWereAhead` is expected to fail. The simulator's checks of log time and of the order of generations reject this scenario, so the test compares the two maps directly.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). Each recovery id has its own maps. The test became `LostClusterMapScenarioTest.keepsALaterChangeIfTheLostGenerationsClocksWereAhead`, which runs the scenario instead of comparing two maps.

@@ -29,3 +29,7 @@ A forced recovery adds a version of the map. Lost changes that only absent nodes
 ## Tests
 
 `LostClusterMapScenarioTest.rejectsTheLostMapIfNoChangeFollowedTheRecovery` and `keepsTheLostMapOfANodeThatTakesPartInTheRecovery` fail without the fix. They replace two tests that expected a returning node's lost map to be adopted.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). The plan contains the map, and `RecoveredMapCommitter` is deleted.

@@ -1,6 +1,6 @@
 # F261: A lost map is adopted if it arrives before the recovered map is committed
 
-Open. Found by a model while it fixed [F260](F260-lost-map-removes-recovered-replicas.md), and shown in the simulator only.
+Found by a model while it fixed [F260](F260-lost-map-removes-recovered-replicas.md), and shown in the simulator only.
 
 ## How it shows
 
@@ -18,3 +18,7 @@ To close the window, a map would have to name its generation, which 0.3.0 cannot
 ## Test
 
 `LostClusterMapScenarioTest.rejectsTheLostMapIfTheForcedNodesRestartBeforeTheirCommit` is expected to fail.
+
+## Since 0.5.0
+
+Ended by [the recovery id](../recovery-identity.md). The plan contains the map, and is stored before any replica acts on it. `LostClusterMapScenarioTest.rejectsTheLostMapIfTheForcedNodesRestart` now passes.

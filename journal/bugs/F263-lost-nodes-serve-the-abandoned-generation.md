@@ -25,3 +25,8 @@ A removed node of `init` is not reached by peers that have restarted with a conf
 ## Test
 
 `NonMemberMapTest.sendsTheMapToAReturningNodeThatIsNoMember`.
+
+## Since 0.5.0
+
+With [the recovery id](../recovery-identity.md), any omitted node that a recovered node can dial stops within a round trip of its start, and sets its data aside. Three that are cut off, or that run at addresses which the map lists for other machines, still serve.
+No message reaches them, as in [K13](K13-source-runs-after-restore.md). `AbandonedMajorityScenarioTest.commitsNothingAtOmittedNodesThatAreCutOff` is expected to fail.

@@ -38,3 +38,7 @@ A model acting as an independent tester found that `sagaledger_hold_overdue_seco
 `SagaTable` now also keeps the deadlines of the stopped timers, and rebuilds them from a checkpoint.
 
 Test: `ForcedRecoveryScenarioTest.reportsTheDeadlineOfAHoldThatWaitsForAnUnreachableShard`.
+
+## Since 0.5.0
+
+Every shard takes part in a [forced recovery](../recovery-identity.md), so none is unavailable at its start. If one fails before it has reported, the others admit no write and fire no timer until it returns. The tests above now assert that wait.
