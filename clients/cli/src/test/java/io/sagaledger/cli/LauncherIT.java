@@ -171,7 +171,9 @@ class LauncherIT {
         node.createContext("/v1/cluster", exchange -> sendBody(exchange, """
                 {"nodes":[{"id":"s1n1","host":"node.test","api_port":%d,"shards":[]}],"moves":[]}
                 """.formatted(port)));
-        node.createContext("/v1/cluster/local", exchange -> sendBody(exchange, "{\"blocked_shards\":[]}"));
+        node.createContext(
+                "/v1/cluster/local",
+                exchange -> sendBody(exchange, "{\"blocked_shards\":[],\"recovering_shards\":[]}"));
 
         try (var _ = new ServerSocket(port, 0, InetAddress.ofLiteral("127.0.0.2"))) {
             String output = runShell(

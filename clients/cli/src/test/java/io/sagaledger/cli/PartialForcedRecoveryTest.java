@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,10 @@ class PartialForcedRecoveryTest {
     private static final int NO_RESPONSE = 0;
 
     private final Queue<Integer> forceStatuses = new ConcurrentLinkedQueue<>();
+
+    /** The further local states that have a recovering shard which is not blocked yet. */
+    private final AtomicInteger unblockedResponseCount = new AtomicInteger();
+
     private volatile boolean staysPending;
     private volatile boolean refusesReport;
 
@@ -83,6 +88,14 @@ class PartialForcedRecoveryTest {
     }
 
     @Test
+    void waitsUntilTheShardsOfStartingNodesAreBlocked() {
+        unblockedResponseCount.set(4);
+        forceStatuses.add(200);
+
+        assertThat(CommandOutput.captureOutput(0, createArguments())).contains("Forced the recovery of shards [0]");
+    }
+
+    @Test
     void reportsNoSuccessIfTheRecoveryStaysPending() {
         staysPending = true;
         forceStatuses.add(200);
@@ -127,6 +140,7 @@ class PartialForcedRecoveryTest {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
             boolean recovered = forceStatuses.isEmpty() && !staysPending;
+            boolean starting = path.equals("/v1/cluster/local") && unblockedResponseCount.getAndDecrement() > 0;
             int status = path.endsWith("/force-recovery") ? forceStatuses.remove() : 200;
             if (status == NO_RESPONSE) {
                 return;
@@ -137,9 +151,11 @@ class PartialForcedRecoveryTest {
                 case "/v1/audit" -> """
                     {"currencies":{},"losses":{"gaps":[{"shard":0,"start":"2027-02-01T00:00:09Z","end":"2027-02-01T01:00:00Z"}]}}""";
                 case "/v1/participants" -> "{\"participants\":[]}";
-                default -> """
-                    {"blocked_shards":%1$s,"recovering_shards":%1$s,"recovery":{"id":"7f","established":%2$s},"recovery_plan":{"id":"7f",
-                    "participants":["s1n1","s2n1"],"omitted_nodes":["s3n1"],"shards":[{"shard":0,"source":"s2n1","last_entry_time":"T","blocked":true}]}}""".formatted(recovered ? "[]" : "[0]", recovered);
+                default ->
+                    """
+                    {"blocked_shards":%3$s,"recovering_shards":%1$s,"recovery":{"id":"7f","established":%2$s},"recovery_plan":{"id":"7f",
+                    "participants":["s1n1","s2n1"],"omitted_nodes":["s3n1"],"shards":[{"shard":0,"source":"s2n1","last_entry_time":"T","blocked":true}]}}""".formatted(
+                            recovered ? "[]" : "[0]", recovered || starting, recovered || starting ? "[]" : "[0]");
             };
             if (recovered
                     && lostAuthorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {

@@ -30,10 +30,17 @@ import picocli.CommandLine.Parameters;
 final class ForceRecoveryCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+    /** Exceeds the 5 s after a node's start in which its recoveries do not count as blocked yet. */
+    private static final Duration BLOCKING_DELAY = Duration.ofSeconds(7);
+
     /** The wait for a recovery, which includes a restart of its nodes, in multiples of {@code --retry-timeout-s}. */
     private static final int TIMEOUT_FACTOR = 6;
 
     private record NodeState(ClusterApi.Node node, ClusterApi client, ClusterApi.LocalState state) {
+        boolean canCoordinate() {
+            return isPending() || !state.blockedShards().isEmpty();
+        }
+
         boolean isPending() {
             return state.recovery() != null && !state.recovery().established();
         }
@@ -108,20 +115,28 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     }
 
     /** Returns the nodes that are blocked or in a pending recovery, the latter first. */
-    private List<NodeState> listCoordinators(List<ClusterApi> clients, List<ClusterApi.Node> nodes) throws IOException {
+    private List<NodeState> listCoordinators(List<ClusterApi> clients, List<ClusterApi.Node> nodes)
+            throws IOException, InterruptedException {
         List<ClusterApi.Node> selected = nodes.stream()
                 .filter(node -> nodeId == null || node.id().equals(nodeId))
                 .toList();
         if (selected.isEmpty()) {
             throw new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId));
         }
+        long startNanos = System.nanoTime();
         List<NodeState> states = readStates(clients, selected);
+        while (states.stream().noneMatch(NodeState::canCoordinate)
+                && states.stream()
+                        .anyMatch(node -> !node.state().recoveringShards().isEmpty())
+                && System.nanoTime() - startNanos < BLOCKING_DELAY.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+            states = readStates(clients, selected);
+        }
         if (states.isEmpty()) {
             throw new IOException(nodeId == null ? "no node answers" : "node=%s does not answer".formatted(nodeId));
         }
         return states.stream()
-                .filter(node ->
-                        node.isPending() || !node.state().blockedShards().isEmpty())
+                .filter(NodeState::canCoordinate)
                 .sorted(Comparator.comparing(node -> !node.isPending()))
                 .toList();
     }
