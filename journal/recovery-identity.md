@@ -63,4 +63,4 @@ instead of being that one plus 2 or 1,024. By the code, the old form also took a
 
 ## Checks
 
-RESULTS
+See the tests `RecoveryIdentityScenarioTest` and `ForcedRecoveryTest`.
