@@ -15,7 +15,7 @@ import java.util.List;
  * not start with {@code .}. No key may be a sequence of leading parts of another key.
  */
 public interface ObjectStore extends Closeable {
-    /** The content of an upload. A retry opens it again, and must get the same bytes. */
+    /** The content of an upload. A store can open it several times, and must get the same bytes. */
     @FunctionalInterface
     interface Content {
         InputStream openStream() throws IOException;

@@ -28,6 +28,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects in a bucket of an S3-compatible server. */
 final class S3ObjectStore implements ObjectStore {
@@ -60,7 +61,7 @@ final class S3ObjectStore implements ObjectStore {
                     // The mode AUTO, which the environment could select, contacts instance metadata.
                     .defaultsMode(DefaultsMode.STANDARD)
                     .forcePathStyle(true)
-                    // Many compatible servers lack trailing checksums. Objects have their own.
+                    // Many compatible servers lack trailing checksums, so uploads send Content-MD5.
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .overrideConfiguration(overrides -> overrides
@@ -103,6 +104,7 @@ final class S3ObjectStore implements ObjectStore {
     public void putObject(String key, long size, Content content) throws IOException {
         String fullKey = resolveKey(key);
         Duration timeout = REQUEST_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND);
+        String checksum = computeContentMd5(content);
         // The SDK enforces the timeout by interrupting this thread.
         RequestBody body = RequestBody.fromContentProvider(
                 () -> new UninterruptibleInputStream(Uncheck.get(content::openStream)),
@@ -113,8 +115,16 @@ final class S3ObjectStore implements ObjectStore {
                 s3 -> s3.putObject(
                         request -> request.bucket(settings.bucket())
                                 .key(fullKey)
+                                .contentMD5(checksum)
                                 .overrideConfiguration(overrides -> overrides.apiCallTimeout(timeout)),
                         body));
+    }
+
+    /** A bucket with Object Lock refuses an upload without a checksum, and this is the only kind that all compatible servers accept. */
+    private static String computeContentMd5(Content content) throws IOException {
+        try (InputStream input = new UninterruptibleInputStream(content.openStream())) {
+            return Md5Utils.md5AsBase64(input);
+        }
     }
 
     @Override

@@ -9,11 +9,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gives the S3 store listings and credentials that a real server does not produce on request. */
 class S3InputTest {
@@ -61,6 +65,25 @@ class S3InputTest {
         try (ObjectStore store = openStore(Map.of("AWS_REGION", " "))) {
             assertThatThrownBy(() -> store.readObject("object")).isExactlyInstanceOf(IOException.class);
         }
+    }
+
+    /** The handler has the rule of a bucket with Object Lock. */
+    @ParameterizedTest
+    @CsvSource({"'', 1B2M2Y8AsgTpgAmY7PhCfg==", "abc, kAFQmDzST7DWlj99KOF/cg=="})
+    void uploadsToABucketThatRequiresAChecksum(String content, String expectedChecksum) throws IOException {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+        server.createContext("/ledger/object", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
+            exchange.sendResponseHeaders(checksums.isEmpty() ? 400 : 200, -1);
+            exchange.close();
+        });
+
+        try (ObjectStore store = openStore(S3Server.ENVIRONMENT)) {
+            store.putObject("object", content.getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertThat(checksums).containsExactly(expectedChecksum);
     }
 
     private ObjectStore openStore(Map<String, String> environment) {

@@ -21,7 +21,8 @@ import org.apache.commons.io.input.ProxyInputStream;
 
 /**
  * A node's store, which derives the node's {@link ArchiveAccess} from failed requests and from a periodic probe. The probe reads the other
- * nodes' markers, which proves that they use the same store and keys, and rewrites this node's. Thread-safe.
+ * nodes' markers, which proves that they use the same store and keys, and writes this node's if that is
+ * unreadable or the store has failed. A versioned bucket keeps every write. Thread-safe.
  */
 public final class MonitoredStore extends ForwardingObjectStore {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
@@ -42,6 +43,9 @@ public final class MonitoredStore extends ForwardingObjectStore {
     private volatile long unreliableUntilNanos;
     private volatile long reachableUntilNanos;
     private volatile boolean probeRunning;
+    /** Whether a probe has written since the start and the last failure. */
+    private volatile boolean writeVerified;
+
     private volatile String lastError = "none";
     private long probeStartNanos;
     private long nextWarningNanos;
@@ -106,7 +110,10 @@ public final class MonitoredStore extends ForwardingObjectStore {
             readableMarkers = findReadableMarkers(probeNumber);
             // An unmounted directory has no marker, and must not be recreated.
             if (!readableMarkers.isEmpty()) {
-                store.putObject(markerPrefix + node, new byte[0]);
+                if (!writeVerified || !readableMarkers.contains(markerPrefix + node)) {
+                    store.putObject(markerPrefix + node, new byte[0]);
+                    writeVerified = true;
+                }
                 reachableUntilNanos = monotonicNanos.getAsLong() + PROBE_LIFETIME_NANOS;
             }
         } catch (IOException | RuntimeException error) {
@@ -116,13 +123,14 @@ public final class MonitoredStore extends ForwardingObjectStore {
         }
     }
 
-    /** Each probe rereads only one of the markers that were readable before. */
+    /** Each probe rereads only this node's marker and one other of those that were readable before. */
     private Set<String> findReadableMarkers(long probeNumber) throws IOException {
         List<ObjectSummary> markers = store.listObjects(markerPrefix);
         Set<String> keys = new HashSet<>();
         for (int index = 0; index < markers.size(); index++) {
             String key = markers.get(index).key();
-            if ((index != probeNumber % markers.size() && readableMarkers.contains(key)) || isReadable(key)) {
+            boolean due = index == probeNumber % markers.size() || key.equals(markerPrefix + node);
+            if ((!due && readableMarkers.contains(key)) || isReadable(key)) {
                 keys.add(key);
             }
         }
@@ -144,6 +152,7 @@ public final class MonitoredStore extends ForwardingObjectStore {
         lastError = error.toString();
         unreliableUntilNanos = nowNanos + FAILURE_LIFETIME_NANOS;
         reachableUntilNanos = nowNanos;
+        writeVerified = false;
     }
 
     @Override

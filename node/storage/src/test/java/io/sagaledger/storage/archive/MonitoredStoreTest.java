@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -88,6 +89,34 @@ class MonitoredStoreTest {
 
         assertThat(getAccessAfterSeconds(12)).isEqualTo(ArchiveAccess.NONE);
         assertThat(objects.listObjects("")).isEmpty();
+    }
+
+    @Test
+    void writesItsMarkerOnlyIfThatIsLostOrTheStoreHasFailed() throws IOException {
+        List<String> writtenKeys = new ArrayList<>();
+        var readOnly = new AtomicBoolean();
+        monitorStore(new ForwardingObjectStore(objects) {
+            @Override
+            public void putObject(String key, long size, Content content) throws IOException {
+                if (readOnly.get()) {
+                    throw new IOException("403");
+                }
+                writtenKeys.add(key);
+                store.putObject(key, size, content);
+            }
+        });
+        writtenKeys.clear();
+
+        assertThat(getAccessAfterSeconds(3_600)).isEqualTo(ArchiveAccess.HEALTHY);
+        assertThat(writtenKeys).isEmpty();
+
+        objects.deleteObject("test/nodes/0");
+        assertThat(getAccessAfterSeconds(60)).isEqualTo(ArchiveAccess.HEALTHY);
+        assertThat(writtenKeys).containsExactly("test/nodes/0");
+
+        readOnly.set(true);
+        assertThatThrownBy(() -> store.putObject("large", new byte[1])).isInstanceOf(IOException.class);
+        assertThat(getAccessAfterSeconds(600)).isEqualTo(ArchiveAccess.UNREACHABLE);
     }
 
     @Test
