@@ -101,6 +101,28 @@ class LauncherIT {
                 .contains("--threads=99 must be from 1 to 32");
     }
 
+    /** A node recognizes a full volume by such a text. */
+    @Test
+    void getsTheErrorsOfTheSystemInEnglish() throws Exception {
+        assertThat(runShell(2, "LANGUAGE=de_DE:de ./sagaledger node --config /dev/null/file --id s1n1"))
+                .contains("Not a directory");
+    }
+
+    @Test
+    void treatsAnEmptyVariableAsUnset() throws Exception {
+        assertThat(runShell(2, "SAGALEDGER_LOG_FORMAT= ./sagaledger node --config absent.yaml --id s1n1"))
+                .contains("cannot read absent.yaml");
+        runShell(0, "SAGALEDGER_CLUSTER= " + TRANSFER + " --key k");
+        assertThat(runShell(1, "AWS_ENDPOINT_URL= ./sagaledger archive status --archive s3://ledger"))
+                .contains("set AWS_ENDPOINT_URL");
+    }
+
+    @Test
+    void refusesAnEmptyTokenInsteadOfUsingTheOperators() throws Exception {
+        assertThat(runShell(2, "SAGALEDGER_TOKEN= " + TRANSFER + " --key k")).contains("SAGALEDGER_TOKEN is empty");
+        assertThat(batchBodies).isEmpty();
+    }
+
     @Test
     void refusesToReplaceTheFileBehindStandardOutput() throws Exception {
         Path file = Files.writeString(directory.resolve("all.csv"), "earlier rows");

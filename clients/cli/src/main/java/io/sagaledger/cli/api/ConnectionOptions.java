@@ -57,6 +57,10 @@ public final class ConnectionOptions {
     }
 
     private ClientConfig createConfig(@Nullable String token) throws IOException {
+        if (token != null && token.isBlank()) {
+            throw new IllegalArgumentException(
+                    TOKEN_VARIABLE + " is empty. Set it to a token, or unset it to use the operator's");
+        }
         ClientConfig base;
         if (clusterPath != null) {
             base = ClusterFile.readFrom(clusterPath).createClientConfig();
