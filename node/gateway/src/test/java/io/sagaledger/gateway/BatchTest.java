@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.WorkClass;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,51 @@ class BatchTest extends GatewayTestBase {
 
         assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 400, 1, 400, 2, 200, 3, 413, 4, 400, 5, 400, 6, 200));
         assertThat(backend.requests).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[\nLINE,\nLINE\n]",
+                "\uFEFF\r\n [LINE,\nLINE\n]",
+                "{'ops': [LINE,\nLINE\n]}",
+                "{\n 'ops': [\nLINE\n]\n}"
+            })
+    void executesNothingOfAJsonArray(String template) throws Exception {
+        String content = template.replace("LINE", READ_LINE.strip());
+        DuplexClient stream = openBatch("");
+        content.chars().forEach(character -> stream.writeJson(Character.toString(character)));
+        stream.endRequest();
+
+        Reply file = sendRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", content);
+
+        assertThat(file.status()).isEqualTo(400);
+        assertThat(file.body().get("detail").asText()).contains("inside a JSON array");
+        assertThat(stream.readRemainingLines())
+                .allMatch(result -> result.get("status").asInt() == 400)
+                .anyMatch(result -> result.at("/body/detail").asText().contains("inside a JSON array"));
+        assertThat(backend.requests).isEmpty();
+    }
+
+    @Test
+    void executesTheOtherLinesAfterBracketsInAStringOrInALaterLine() throws Exception {
+        DuplexClient batch = openBatch("");
+        batch.writeJson("{'op':'get_account','id':'\\'['}\n[\n" + READ_LINE);
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 400, 1, 400, 2, 200));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "x-UTF-16LE-BOM", "UTF-32LE"})
+    void namesTheEncodingOfABodyThatIsNotUtf8(String charset) throws Exception {
+        for (String route : List.of("POST /v1/batch", "POST /v1/transfers")) {
+            Reply reply = sendRequest(buildRequest(FakeBackend.PAYER_TOKEN, route, "")
+                    .POST(BodyPublishers.ofByteArray(toJson(READ_LINE).getBytes(charset))));
+
+            assertThat(reply.status()).isEqualTo(400);
+            assertThat(reply.body().get("detail").asText()).contains("UTF-16");
+        }
     }
 
     @Test

@@ -28,6 +28,7 @@ final class BatchOpener implements ExchangeListener {
     private final boolean includeSteps;
     private final long maxBufferedBytes;
     private final ContentQueue body = new ContentQueue();
+    private final BatchFormatCheck formatCheck = new BatchFormatCheck();
     private final MemoryWaiter memoryWaiter;
     private long reservedContentBytes;
 
@@ -86,7 +87,11 @@ final class BatchOpener implements ExchangeListener {
     @Override
     public void onContent(ByteBuf content) {
         long contentBytes = body.getQueuedBytes() + content.readableBytes();
-        if (contentBytes > maxBufferedBytes) {
+        formatCheck.checkContent(content);
+        ApiException violation = formatCheck.getViolation();
+        if (violation != null) {
+            context.responder().sendResult(exchange, violation);
+        } else if (contentBytes > maxBufferedBytes) {
             context.responder().sendResult(exchange, createSizeViolation());
         } else if (contentBytes > reservedContentBytes && !tryReserveContent(contentBytes)) {
             // Partly buffered batches that waited for each other's memory would wait for ever.

@@ -61,6 +61,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
     private final MemoryBudget.Reservation reservation;
     private final ContentQueue queuedInput;
     private final LineSplitter splitter;
+    private final BatchFormatCheck formatCheck = new BatchFormatCheck();
     private final BatchResultWriter writer;
     private final FlushQueue.Flush flush;
     private final MemoryWaiter memoryWaiter;
@@ -115,6 +116,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
     @Override
     public void onContent(ByteBuf content) {
         checkRevocation();
+        formatCheck.checkContent(content);
         if (!startLines(content)) {
             queuedInput.addContent(content);
             exchange.pauseReading();
@@ -235,6 +237,10 @@ final class BatchStream implements ExchangeListener, OperationSource {
     }
 
     private boolean tryStartOperation(byte[] bytes, int length) {
+        ApiException formatViolation = formatCheck.getViolation();
+        if (formatViolation != null && !splitter.isLineBlank()) {
+            throw formatViolation;
+        }
         if (splitter.isLineTooLong()) {
             int maxLineBytes = context.gateway().config().limits().maxLineBytes();
             throw ApiException.of(413, "line_too_long", "the line exceeds " + maxLineBytes + " bytes");

@@ -37,6 +37,10 @@ final class LineSplitter {
         return lineComplete;
     }
 
+    boolean isLineBlank() {
+        return lineBlank;
+    }
+
     /** False for a blank line of any length, because that must get no index. */
     boolean isLineTooLong() {
         return lineTooLong && !lineBlank;

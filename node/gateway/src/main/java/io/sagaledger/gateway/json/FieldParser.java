@@ -64,13 +64,25 @@ public final class FieldParser {
             }
             return true;
         } catch (IOException exception) {
-            ApiException violation = describeSyntaxError(exception);
+            ApiException violation = end - start >= 2 && startsWideEncoding(bytes[start], bytes[start + 1])
+                    ? createEncodingViolation()
+                    : describeSyntaxError(exception);
             parser = createParser();
             throw violation;
         } catch (RuntimeException exception) {
             parser = createParser();
             throw exception;
         }
+    }
+
+    /** Returns whether JSON that starts with these bytes is in UTF-16 or UTF-32, with or without a byte order mark. */
+    public static boolean startsWideEncoding(byte first, byte second) {
+        char mark = (char) (first << 8 | second & 0xFF);
+        return first == 0 || second == 0 || mark == 0xFEFF || mark == 0xFFFE;
+    }
+
+    public static ApiException createEncodingViolation() {
+        return ApiException.of(ErrorCode.INVALID_REQUEST, "the body is encoded in UTF-16 or UTF-32, expected UTF-8");
     }
 
     private void readRootObject(byte[] bytes, int start, int end, Fields fields) throws IOException {
