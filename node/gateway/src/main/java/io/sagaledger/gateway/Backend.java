@@ -5,7 +5,6 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.audit.RecordAction;
-import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +33,6 @@ public interface Backend {
     }
 
     ClusterView getClusterView();
-
-    /** Returns the highest feature level that this node knows its cluster to use. */
-    default int getFeatureLevel() {
-        return FeatureLevel.LATEST;
-    }
 
     /** Returns this node's estimate of the present log time. */
     long getLogTimeMillis();

@@ -104,7 +104,6 @@ final class NodeApi {
                 context.operatorTokens,
                 this::refreshOperatorTokens,
                 context.auditLog,
-                context.featureLevel,
                 context.logClock,
                 monitoring.health,
                 context.metrics,

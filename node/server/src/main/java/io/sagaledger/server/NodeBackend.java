@@ -16,7 +16,6 @@ import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.timing.Phase;
 import io.sagaledger.server.timing.PhaseTimes;
-import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ final class NodeBackend implements Backend {
     private final OperatorTokenExchange operatorTokens;
     private final Supplier<CompletableFuture<Boolean>> tokenRefresh;
     private final DeferredAuditLog auditLog;
-    private final ActiveFeatureLevel featureLevel;
 
     private final LogClock logClock;
     private final HealthMonitor health;
@@ -46,7 +44,6 @@ final class NodeBackend implements Backend {
             OperatorTokenExchange operatorTokens,
             Supplier<CompletableFuture<Boolean>> tokenRefresh,
             DeferredAuditLog auditLog,
-            ActiveFeatureLevel featureLevel,
             LogClock logClock,
             HealthMonitor health,
             MetricRegistry metrics,
@@ -58,7 +55,6 @@ final class NodeBackend implements Backend {
         this.operatorTokens = operatorTokens;
         this.tokenRefresh = tokenRefresh;
         this.auditLog = auditLog;
-        this.featureLevel = featureLevel;
 
         this.logClock = logClock;
         this.health = health;
@@ -87,11 +83,6 @@ final class NodeBackend implements Backend {
     @Override
     public CompletableFuture<Boolean> refreshOperatorTokens() {
         return tokenRefresh.get();
-    }
-
-    @Override
-    public int getFeatureLevel() {
-        return featureLevel.getLevel();
     }
 
     @Override
