@@ -178,6 +178,10 @@ The README lists [those that are open](../../README.md#known-issues), and [leads
 - [F262: One bank's archived cursors delay the other banks' event streams](F262-archived-cursor-blocks-other-streams.md)
 - [F263: Nodes whose registration a forced recovery lost serve a second ledger](F263-lost-nodes-serve-the-abandoned-generation.md)
 - [F264: A snapshot that is damaged after its verification stops the node](F264-damaged-snapshot-stops-node.md)
+- [F280: A bucket with Object Lock refused every upload](F280-object-lock-refuses-uploads.md)
+- [F281: The host's language and empty variables changed the behavior](F281-host-language-and-empty-variables.md)
+- [F282: A batch that was a JSON array paid only its last element](F282-json-array-pays-its-last-element.md)
+- [F283: The console understated outages, and missed a key that starts with a number](F283-console-understates-outages.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

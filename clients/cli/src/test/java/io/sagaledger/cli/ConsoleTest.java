@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
 /** The web console in Chromium, against real nodes. */
@@ -127,6 +129,33 @@ class ConsoleTest {
         browser.waitForText("#result", "More transfers may have this key");
         browser.findElement("#result .next-page").sendKeys(Keys.ENTER);
         browser.waitForText("#result", "25 transfers have this key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027 invoice 7", "3001 invoice 8"})
+    void findsAKeyThatStartsWithANumber(String key) throws IOException {
+        Transfer transfer =
+                client.createTransfer(new NewTransfer(key, 3000, 3001, 5)).join();
+        signIn();
+
+        submitSearch(key);
+
+        browser.waitForText("#result", "One transfer has this key.*" + transfer.id());
+    }
+
+    @Test
+    void saysThatPaymentsHaveStoppedWhileThreeSitesAreDown() throws Exception {
+        signIn();
+
+        cluster.getFaults().pauseNodes(List.of("s1", "s2", "s3"));
+        try {
+            browser.waitForText("#health .badge.error", "payments have stopped");
+            browser.waitForText("#health", "reaches 2 of 5 sites.*stopped everywhere");
+        } finally {
+            cluster.getFaults().resumeNodes(List.of("s1", "s2", "s3"));
+        }
+
+        browser.waitForText("#health", "Healthy");
     }
 
     @Test

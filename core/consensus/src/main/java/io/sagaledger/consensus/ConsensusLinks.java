@@ -79,6 +79,12 @@ final class ConsensusLinks {
         return peers;
     }
 
+    Map<Integer, Long> getSilenceNanosByPeer() {
+        Map<Integer, Long> silenceNanos = new TreeMap<>();
+        links.forEach((node, link) -> silenceNanos.put(node, time.getNanos() - link.getReceiveNanos()));
+        return silenceNanos;
+    }
+
     boolean isNodeDegraded() {
         return degradation.isDegraded();
     }

@@ -392,6 +392,12 @@ public final class ConsensusNode implements ConsensusCommands {
         return node.links.listActivePeers(durationNanos);
     }
 
+    /** Returns, for each node with which this one shares a group, the time since the last frame that showed it to work. */
+    public Map<Integer, Long> getSilenceNanosByPeer() {
+        node.time.readClock();
+        return node.links.getSilenceNanosByPeer();
+    }
+
     /** Returns this node's estimate of the wall time of the majority of the sites. */
     public long getWallMillis() {
         node.time.readClock();

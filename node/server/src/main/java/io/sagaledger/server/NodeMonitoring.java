@@ -54,7 +54,9 @@ final class NodeMonitoring {
                 context.watchdog,
                 context.tls);
         audit = new BackgroundAudit(context.topology.sharding().getControlShard(), health, context.requests);
-        incidents = new IncidentTimeline(context.node);
+        incidents = new IncidentTimeline(
+                context.node,
+                (shard, site) -> context.membership.getMap().topology().getNode(shard, site));
         latencies = new LatencyCollector(context.node, context::sendControlMessage, health::getClusterView);
     }
 
@@ -118,6 +120,8 @@ final class NodeMonitoring {
             long nowMillis = context.logClock.getTimeMillis();
             incidents.recordTick(System.nanoTime(), nowMillis);
             incidents.recordSample(health.getClusterView(), health.getReplicaStatuses(), nowMillis);
+            threads.consensus.postTask(consensus ->
+                    incidents.recordSilences(consensus.getSilenceNanosByPeer(), context.logClock.getTimeMillis()));
         });
     }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The incidents that this node has observed while it ran, derived from successive health samples. Thread-safe. */
@@ -39,6 +40,12 @@ public final class IncidentTimeline {
     /** A start after which no shard has an owner for this long is an outage. */
     private static final long MAX_JOIN_DURATION_MILLIS = 15_000;
 
+    /** Four heartbeats. A failure is detected later than this plus one sampling interval. */
+    private static final long MIN_SILENCE_MILLIS = 200;
+
+    /** Exceeds every detection time. A peer that has been silent for longer is no cause of a new incident. */
+    private static final long MAX_SILENCE_MILLIS = 10_000;
+
     /** {@link IncidentFile} stores the names. */
     private enum Kind {
         NO_QUORUM,
@@ -54,7 +61,7 @@ public final class IncidentTimeline {
 
     private static final class Incident {
         final Condition condition;
-        final long startMillis;
+        long startMillis;
         final Map<OwnerChange, Set<Integer>> shardsByChange = new LinkedHashMap<>();
 
         @Nullable
@@ -101,6 +108,11 @@ public final class IncidentTimeline {
     private final Deque<Incident> incidents = new ArrayDeque<>();
 
     private final Map<Integer, Integer> ownerSitesByShard = new HashMap<>();
+    private final IntBinaryOperator replicaNodes;
+
+    /** When each peer that is silent now was last heard. */
+    private volatile Map<Integer, Long> lastHeardMillisByNode = Map.of();
+
     private boolean joined;
     private boolean restarted;
     private boolean takeoverInProgress;
@@ -109,8 +121,22 @@ public final class IncidentTimeline {
     private long resumeEndMillis = Long.MIN_VALUE;
     private long firstSampleMillis = Long.MAX_VALUE;
 
-    public IncidentTimeline(int localNode) {
+    /** {@code replicaNodes} maps a shard and a site to the node of that replica. */
+    public IncidentTimeline(int localNode, IntBinaryOperator replicaNodes) {
         this.localNode = localNode;
+        this.replicaNodes = replicaNodes;
+    }
+
+    /** Lets an incident start when its node fell silent, and not only when that was detected. It takes no lock, because the caller runs consensus. */
+    public void recordSilences(Map<Integer, Long> silenceNanosByNode, long nowMillis) {
+        Map<Integer, Long> lastHeardMillis = new HashMap<>();
+        silenceNanosByNode.forEach((node, silenceNanos) -> {
+            long silenceMillis = TimeUnit.NANOSECONDS.toMillis(silenceNanos);
+            if (silenceMillis >= MIN_SILENCE_MILLIS && silenceMillis <= MAX_SILENCE_MILLIS) {
+                lastHeardMillis.put(node, nowMillis - silenceMillis);
+            }
+        });
+        lastHeardMillisByNode = lastHeardMillis;
     }
 
     /** Call it before each sample. A long interval between two calls is a pause of this process, which no sample shows. */
@@ -163,7 +189,12 @@ public final class IncidentTimeline {
         if (takeoverInProgress) {
             conditions.add(new Condition(Kind.TAKEOVER, localNode));
         }
-        conditions.forEach(condition -> openIncident(condition, nowMillis));
+        for (Condition condition : conditions) {
+            Incident incident = openIncident(condition, nowMillis);
+            if (condition.kind() == Kind.UNREACHABLE) {
+                includeSilence(incident, condition.node());
+            }
+        }
         int endedCount = 0;
         for (var iterator = incidents.iterator(); iterator.hasNext(); ) {
             Incident incident = iterator.next();
@@ -189,14 +220,22 @@ public final class IncidentTimeline {
                 continue;
             }
             inProgress |= !owned || SagaStatistics.of(replica).inherited() > 0;
-            if (owned && previousSite != replica.ownerSite()) {
-                openIncident(new Condition(Kind.TAKEOVER, localNode), nowMillis)
-                        .shardsByChange
+            if (owned && previousSite == replica.ownerSite()) {
+                continue;
+            }
+            Incident takeover = openIncident(new Condition(Kind.TAKEOVER, localNode), nowMillis);
+            includeSilence(takeover, replicaNodes.applyAsInt(replica.shard(), previousSite));
+            if (owned) {
+                takeover.shardsByChange
                         .computeIfAbsent(new OwnerChange(previousSite, replica.ownerSite()), _ -> new TreeSet<>())
                         .add(replica.shard());
             }
         }
         return inProgress;
+    }
+
+    private void includeSilence(Incident incident, int node) {
+        incident.startMillis = Math.min(incident.startMillis, lastHeardMillisByNode.getOrDefault(node, Long.MAX_VALUE));
     }
 
     private boolean isOngoing(Condition condition) {

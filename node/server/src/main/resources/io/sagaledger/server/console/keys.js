@@ -10,9 +10,9 @@ const PAGE_SIZE = 20;
 
 /**
  * Returns an element that shows the matches as they arrive. The search ends when the element leaves the document.
- * @param {string} key
+ * @param {string[]} keys the readings of one query, which are searched in turn
  */
-export function createKeySearch(key) {
+export function createKeySearch(...keys) {
   const results = createElement("div");
   const progress = createElement("p.muted", "Searching every account for this key…");
   const output = createElement("div.key-search", progress, results);
@@ -27,9 +27,13 @@ export function createKeySearch(key) {
   async function loadNextTransfers(maxCount) {
     if (unreadMatches.length === 0 && cursor !== null) {
       /** @type {KeyMatchPage} */
-      const page = await fetchJson(`/v1/key-search?${new URLSearchParams({ key, cursor })}`);
+      const page = await fetchJson(`/v1/key-search?${new URLSearchParams({ key: keys[0], cursor })}`);
       unreadMatches.push(...page.matches);
       cursor = page.next_cursor;
+      if (cursor === null && keys.length > 1) {
+        keys.shift();
+        cursor = "0";
+      }
     }
     const ids = unreadMatches.slice(0, maxCount).map((match) => match.transfer_id);
     if (ids.length > 0) {

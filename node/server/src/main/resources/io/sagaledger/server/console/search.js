@@ -33,11 +33,10 @@ async function loadResult(query) {
     if (!isNotFound(error) && !(error instanceof ApiError && error.status === 400)) {
       throw error;
     }
-    // The account can be the payee, to which the key is not scoped.
+    // The number can be the payee's account, to which the key is not scoped, or part of the key.
     const key = ACCOUNT_AND_KEY_PATTERN.exec(query)?.[2];
-    const searches =
-      key === undefined ? [createKeySearch(query)] : [createKeySearch(key), createKeySearchButton(query)];
-    return [createElement("p.muted", formatError(error)), ...searches];
+    const keys = key === undefined ? [query] : [key, query];
+    return [createElement("p.muted", formatError(error)), createKeySearch(...keys)];
   }
 }
 
@@ -50,9 +49,11 @@ async function loadNamedObject(query) {
   if (account === undefined) {
     return null;
   }
-  return key === undefined
-    ? [...(await loadAccountDetails(account)), createKeySearchButton(query)]
-    : createTransferDetails(await fetchJson(`/v1/transfers?${new URLSearchParams({ payer: account, key })}`));
+  const details =
+    key === undefined
+      ? await loadAccountDetails(account)
+      : createTransferDetails(await fetchJson(`/v1/transfers?${new URLSearchParams({ payer: account, key })}`));
+  return [...details, createKeySearchButton(query)];
 }
 
 /** @param {string} key */

@@ -15,9 +15,21 @@ export function renderSites(status, isCurrent, addresses) {
   getElement("sites").replaceChildren(...status.sites.map((site) => createSitePanel(site, status, isCurrent)));
   getElement("health").replaceChildren(
     createHealthBadge(status, isCurrent),
-    createElement("span.muted", `as seen by ${status.node}`),
+    createElement("span.muted", `as seen by ${status.node}${status.has_quorum ? "" : explainLostQuorum(status)}`),
   );
   renderNodeLinks(isCurrent ? [] : addresses.filter((address) => address.id !== status.node));
+}
+
+/**
+ * A node cannot tell sites that are down from sites that only it does not reach.
+ * @param {Status} status
+ */
+function explainLostQuorum(status) {
+  const reachableCount = status.sites.filter((site) => site.reachable).length;
+  return (
+    `, which reaches ${reachableCount} of ${status.sites.length} sites. ` +
+    "Unless three other sites reach each other, payments have stopped everywhere."
+  );
 }
 
 /**
@@ -73,13 +85,13 @@ export function findUnownedShards(status) {
  */
 function createHealthBadge(status, isCurrent) {
   if (!status.has_quorum) {
-    return createBadge("error", "No quorum");
+    return createBadge("error", "No quorum: payments have stopped here");
   }
   const unownedCount = findUnownedShards(status).length;
   if (unownedCount > 0) {
     return createBadge(
       "error",
-      `Unavailable: ${unownedCount} ${unownedCount === 1 ? "shard has" : "shards have"} no owner`,
+      `Unavailable: ${unownedCount} ${unownedCount === 1 ? "shard has" : "shards have"} no owner, which stops their payments`,
     );
   }
   if (getAuditFinding() !== "") {

@@ -13,12 +13,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IncidentTimelineTest {
-    private IncidentTimeline timeline = new IncidentTimeline(0);
+    private IncidentTimeline timeline = new IncidentTimeline(0, (_, site) -> site);
 
     @Test
     void keepsATakeoverAfterItsOwnerReturns() throws IOException {
@@ -35,6 +38,21 @@ class IncidentTimelineTest {
                                 incident.get("end_ms"),
                                 incident.at("/owner_changes/0/owner").asText()))
                 .containsExactly("60000 60000 s2", "1000 1900 s3");
+    }
+
+    /** Node 1 owns the shard. The takeover can also begin and end between two samples. */
+    @ParameterizedTest
+    @CsvSource({"1, 300, true, 700", "1, 300, false, 700", "1, 40, false, 1400", "3, 300, true, 1200"})
+    void startsATakeoverWhenItsOwnerFellSilent(
+            int silentNode, long silenceMillis, boolean seesNoOwner, long expectedStartMillis) throws IOException {
+        recordSample(true, 1, 0, 1_000);
+        timeline.recordSilences(Map.of(silentNode, silenceMillis * 1_000_000), 1_000);
+
+        recordSample(true, seesNoOwner ? NodeIds.NONE : 1, 0, 1_200);
+        recordSample(true, 2, 0, 1_400);
+
+        assertThat(readIncidents().findValuesAsText("start_ms")).containsExactly(String.valueOf(expectedStartMillis));
+        assertThat(readIncidents().findValuesAsText("end_ms")).containsExactly("1400");
     }
 
     @Test
@@ -178,7 +196,7 @@ class IncidentTimelineTest {
     }
 
     private IncidentFile restartTimeline(Path directory) throws IOException {
-        timeline = new IncidentTimeline(0);
+        timeline = new IncidentTimeline(0, (_, site) -> site);
         IncidentFile file = new IncidentFile(new LocalFileSystem(directory), timeline);
         file.loadIncidents();
         return file;
