@@ -103,6 +103,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Feature levels and upgrades](feature-levels.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
 - [A peer protocol that can evolve, and one stop for old releases](peer-protocol.md)
+- [Reading the configuration as its author meant it](configuration-binding.md)
 - [A node's class path and version](node-class-path.md)
 
 ## Speed
