@@ -148,7 +148,6 @@ final class NodeContext {
                 config::findPeerProxy,
                 tls == null ? null : tls::getPeerTls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                config.tuning().getShardWriteIntervalNanos(config.nodes().size()),
                 recovery.identity().id());
     }
 }

@@ -10,7 +10,6 @@ import io.sagaledger.transport.session.SessionStatus;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -48,8 +47,7 @@ final class OutboundLink implements OutboundConnection.Listener {
     private final Queue<OutboundFrame> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicLong timeoutCount = new AtomicLong();
-    private final DrainTask immediateDrain;
-    private final DrainTask shardDrain;
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private volatile long maxQueuedBytes = MAX_QUEUED_BYTES;
     private volatile long sessionQueuedBytes;
     private volatile byte @Nullable [] peerDescription;
@@ -79,21 +77,13 @@ final class OutboundLink implements OutboundConnection.Listener {
     private boolean backingOff;
     private @Nullable String reportedFailure;
 
-    /** {@code shardExecutor} runs the writes that frames of {@link Lane#SHARD} cause. */
-    OutboundLink(
-            Dialer dialer,
-            EventLoop eventLoop,
-            Executor shardExecutor,
-            BulkPacer bulkPacer,
-            int node,
-            ConnectionType type) {
+    OutboundLink(Dialer dialer, EventLoop eventLoop, BulkPacer bulkPacer, int node, ConnectionType type) {
+
         this.bulkPacer = bulkPacer;
         this.dialer = dialer;
         this.eventLoop = eventLoop;
         this.node = node;
         this.type = type;
-        immediateDrain = new DrainTask(eventLoop);
-        shardDrain = new DrainTask(shardExecutor);
     }
 
     /** Returns false, dropping {@code frame}, if the queue is full or the transport is closed. Thread-safe. */
@@ -103,7 +93,7 @@ final class OutboundLink implements OutboundConnection.Listener {
         }
         queuedBytes.addAndGet(frame.payload().length);
         queue.add(frame);
-        return (frame.lane() == Lane.SHARD ? shardDrain : immediateDrain).trySchedule();
+        return tryScheduleDrain();
     }
 
     /** Thread-safe. */
@@ -202,6 +192,21 @@ final class OutboundLink implements OutboundConnection.Listener {
         }
     }
 
+    /** At most one drain waits in the event loop, so all frames that precede it share one write. Thread-safe. */
+    private boolean tryScheduleDrain() {
+        try {
+            if (!drainScheduled.getAndSet(true)) {
+                eventLoop.execute(() -> {
+                    drainScheduled.set(false);
+                    drainQueue();
+                });
+            }
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+
     private void drainQueue() {
         OutboundSession current = session;
         if (current != null) {
@@ -276,7 +281,7 @@ final class OutboundLink implements OutboundConnection.Listener {
     @Override
     public void onWritable() {
         // This event can fire inside flush, where a nested flush has no effect.
-        immediateDrain.trySchedule();
+        tryScheduleDrain();
     }
 
     @Override
@@ -296,7 +301,7 @@ final class OutboundLink implements OutboundConnection.Listener {
         }
         closeConnection(failure, reason);
         current.closeStream();
-        immediateDrain.trySchedule();
+        tryScheduleDrain();
     }
 
     private void endSession(Failure failure, String reason) {
@@ -367,33 +372,6 @@ final class OutboundLink implements OutboundConnection.Listener {
             renewal = null;
             nextRenewalNanos = System.nanoTime() + MAX_RENEWAL_DELAY_NANOS;
             LOG.debug("Cannot renew the {} connection to {}: {}", type, dialer.getNodeName(node), reason);
-        }
-    }
-
-    /** Has at most one call of {@link #drainQueue} waiting in an executor. */
-    private final class DrainTask implements Runnable {
-        private final Executor executor;
-        private final AtomicBoolean scheduled = new AtomicBoolean();
-
-        DrainTask(Executor executor) {
-            this.executor = executor;
-        }
-
-        boolean trySchedule() {
-            try {
-                if (!scheduled.getAndSet(true)) {
-                    executor.execute(this);
-                }
-                return true;
-            } catch (RejectedExecutionException _) {
-                return false;
-            }
-        }
-
-        @Override
-        public void run() {
-            scheduled.set(false);
-            drainQueue();
         }
     }
 }

@@ -5,7 +5,6 @@ import io.sagaledger.transport.session.SessionStatus;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +23,13 @@ final class PeerConnections {
     private final int node;
     private int blockedCheckCount;
 
-    PeerConnections(
-            TransportConfig config,
-            Dialer dialer,
-            EventLoop eventLoop,
-            Executor shardExecutor,
-            BulkPacer bulkPacer,
-            int node) {
+    PeerConnections(TransportConfig config, Dialer dialer, EventLoop eventLoop, BulkPacer bulkPacer, int node) {
+
         this.config = config;
         this.eventLoop = eventLoop;
         this.node = node;
         for (ConnectionType type : ConnectionType.values()) {
-            links.put(type, new OutboundLink(dialer, eventLoop, shardExecutor, bulkPacer, node, type));
+            links.put(type, new OutboundLink(dialer, eventLoop, bulkPacer, node, type));
         }
         interactive = getLink(ConnectionType.INTERACTIVE);
     }

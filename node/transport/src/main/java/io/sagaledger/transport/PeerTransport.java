@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -40,8 +39,6 @@ public final class PeerTransport implements AutoCloseable {
     private final Map<Integer, PeerConnections> peers = new ConcurrentHashMap<>();
     private final DatagramEndpoint endpoint = new DatagramEndpoint();
     private final Dialer dialer;
-    /** Only the shard lane carries traffic to a number of peers that grows with the cluster. */
-    private final Executor shardPacer;
 
     private final BulkPacer bulkPacer = new BulkPacer(System.nanoTime());
 
@@ -76,9 +73,6 @@ public final class PeerTransport implements AutoCloseable {
         this.group = group;
         eventLoop = group.next();
         dialer = new Dialer(config, eventLoop, endpoint, node -> Objects.requireNonNull(addresses.get(node)));
-        shardPacer = config.shardWriteIntervalNanos() == 0
-                ? eventLoop
-                : new WritePacer(eventLoop, config.shardWriteIntervalNanos());
         eventLoop.scheduleWithFixedDelay(
                 this::maintainConnections,
                 MAINTENANCE_INTERVAL_MILLIS,
@@ -135,8 +129,8 @@ public final class PeerTransport implements AutoCloseable {
     /** Adds a peer or changes its address. An unresolved {@code address} is resolved at each connection attempt. */
     public void setPeerAddress(int node, InetSocketAddress address) {
         InetSocketAddress previous = addresses.put(node, address);
-        PeerConnections peer = peers.computeIfAbsent(
-                node, _ -> new PeerConnections(config, dialer, eventLoop, shardPacer, bulkPacer, node));
+        PeerConnections peer =
+                peers.computeIfAbsent(node, _ -> new PeerConnections(config, dialer, eventLoop, bulkPacer, node));
         if (previous != null && !previous.equals(address)) {
             eventLoop.execute(peer::closeConnections);
         }

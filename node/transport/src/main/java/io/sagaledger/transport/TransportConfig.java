@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param proxyAddresses maps a node id to the HTTP proxy through which connections to it are tunnelled; datagrams go to the same port
  * @param tls supplies the certificates of each new connection; null for cleartext
  * @param silenceTimeoutMillis how long a connection may deliver nothing before it is replaced
- * @param shardWriteIntervalNanos the least average time between two socket writes on the shard lane, over all peers
  * @param recoveryId the forced recovery to which the node belongs; see {@link FrameReceiver#onFrameOfOtherRecovery}
  */
 public record TransportConfig(
@@ -31,7 +30,6 @@ public record TransportConfig(
         IntFunction<Optional<InetSocketAddress>> proxyAddresses,
         @Nullable Supplier<PeerTls> tls,
         long silenceTimeoutMillis,
-        long shardWriteIntervalNanos,
         long recoveryId) {
     public static final long DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;
     private static final int KEEPALIVES_PER_TIMEOUT = 8;

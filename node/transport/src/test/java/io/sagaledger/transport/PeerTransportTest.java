@@ -52,7 +52,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class PeerTransportTest {
-    private static final long WRITE_INTERVAL_NANOS = 250_000;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final int DIALER = 1;
     private static final int ACCEPTOR = 2;
@@ -422,7 +421,6 @@ class PeerTransportTest {
                             _ -> Optional.of(getAddress(proxy)),
                             null,
                             3_000,
-                            0,
                             0))
                     .setPeerAddress(ACCEPTOR, peer);
 
@@ -494,7 +492,6 @@ class PeerTransportTest {
                 _ -> Optional.empty(),
                 tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                WRITE_INTERVAL_NANOS,
                 0);
     }
 

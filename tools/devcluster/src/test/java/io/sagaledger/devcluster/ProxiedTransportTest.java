@@ -149,7 +149,6 @@ class ProxiedTransportTest {
                 _ -> Optional.of(new InetSocketAddress(LOOPBACK, proxy.getPort())),
                 () -> tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                0,
                 0);
         return new PeerTransport(config, EventLoops.createGroup("peer-io", 1));
     }
