@@ -73,7 +73,7 @@ class BenchProcessTest {
     void checksEveryNoticeAndEventOfSchemeInTwoProcesses() throws IOException {
         Path reportFile = directory.resolve("report.json");
         String command =
-                "bench --workload scheme --nodes-per-site 1 --shards 5 --accounts 1000 --participants 12 --processes 2 --pull-fraction 0"
+                "bench --workload scheme --nodes-per-site 1 --shards 5 --accounts 1000 --participants 12 --processes 2"
                         + " --rate 50 --warmup-s 0 --duration-s 4 --fault 1:silence=1:b1 --output " + reportFile;
 
         assertThat(Main.executeCommand(command.split(" "))).isZero();

@@ -71,7 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
             Files.createDirectories(options.outputFile.toAbsolutePath().resolveSibling(""));
-            options.divideAmongProcesses();
+            new ProcessDivision(options).divideLoad();
             Report report = runScenario(options.createScenario(), progress);
             new SummaryPrinter(output).printSummary(report);
             Path htmlFile = ReportWriter.writeReport(report, options.outputFile);
@@ -94,8 +94,8 @@ public final class BenchCommand implements Callable<Integer> {
                 TargetCluster cluster = openCluster(scenario, progress);
                 var children = new ChildGenerators(violationLog)) {
             try {
-                for (List<String> arguments :
-                        options.createChildArguments(spec.commandLine().getParseResult(), cluster.getClusterFile())) {
+                for (List<String> arguments : new ProcessDivision(options)
+                        .createChildArguments(spec.commandLine().getParseResult(), cluster.getClusterFile())) {
                     children.startChild(ChildGeneratorMain.class, arguments);
                 }
                 return new Benchmark(

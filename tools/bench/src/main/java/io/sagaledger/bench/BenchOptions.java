@@ -5,7 +5,6 @@ import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.GeneratorGroup;
-import io.sagaledger.bench.cluster.ProcessCounters;
 import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
@@ -23,17 +22,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
@@ -83,23 +79,6 @@ final class BenchOptions {
             "--generator");
     private static final List<String> OPTIONS_WITHOUT_SCHEME =
             List.of("--protocol", "--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
-    private static final List<String> INHERITED_OPTIONS = List.of(
-            "--workload",
-            "--rate",
-            "--duration-s",
-            "--warmup-s",
-            "--burst-factor",
-            "--burst-period-ms",
-            "--accounts",
-            "--seed",
-            "--fault",
-            "--check-fraction",
-            "--participants",
-            "--pull-fraction",
-            "--currency",
-            "--first-account",
-            "--site",
-            "--approval-host");
     private static final List<String> LOCAL_CLUSTER_OPTIONS =
             List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
@@ -403,50 +382,6 @@ final class BenchOptions {
         return new WorkloadScenario(config, createPhases(workload, 1.0 / group.count()));
     }
 
-    /** Makes this process the first of {@code --processes} generators. */
-    void divideAmongProcesses() {
-        if (processCount == null && workload == Workload.SCHEME && getGroup().count() == 1) {
-            long descriptorCount = BankPopulation.estimateDescriptorCount(getParticipantCount(), getMaxRate(workload));
-            processCount = Math.clamp(
-                    Math.ceilDiv(descriptorCount, ProcessCounters.getDescriptorLimit()),
-                    1,
-                    Math.min(getParticipantCount(), GeneratorGroup.MAX_COUNT));
-        }
-        if (processCount != null && processCount > 1) {
-            generator = "1/" + processCount;
-            startTime = Objects.requireNonNullElseGet(startTime, Instant::now);
-            validateRanges();
-        }
-    }
-
-    /** Returns the options of each generator but the first, if this process starts them. */
-    List<List<String>> createChildArguments(CommandLine.ParseResult parsed, Path sharedClusterFile) {
-        List<String> common = new ArrayList<>(List.of("--cluster=" + sharedClusterFile, "--start-at=" + startTime));
-        for (OptionSpec option : parsed.matchedOptionsSet()) {
-            if (INHERITED_OPTIONS.contains(option.longestName())) {
-                option.originalStringValues().forEach(value -> common.add(option.longestName() + "=" + value));
-            }
-        }
-        return IntStream.range(1, Objects.requireNonNullElse(processCount, 1))
-                .mapToObj(index -> {
-                    List<String> arguments = new ArrayList<>(common);
-                    arguments.add("--generator=%d/%d".formatted(index + 1, processCount));
-                    arguments.add("--approval-port=" + (approvalPort == 0 ? 0 : approvalPort + index));
-                    if (historyFile != null) {
-                        arguments.add("--history=%s.%d".formatted(historyFile, index + 1));
-                    }
-                    return arguments;
-                })
-                .toList();
-    }
-
-    /** Returns the phases of all processes whose load is in this one's report. */
-    List<Phase> getReportedPhases(Scenario scenario) {
-        return workload == null || processCount == null || processCount == 1
-                ? scenario.getPhases()
-                : createPhases(workload, 1);
-    }
-
     /** The generators of one run derive its id from their common start time. */
     GeneratorGroup getGroup() {
         Matcher matcher = Pattern.compile("(\\d{1,3})/(\\d{1,3})").matcher(generator);
@@ -464,7 +399,7 @@ final class BenchOptions {
         return tls || workload == Workload.SCHEME;
     }
 
-    private List<Phase> createPhases(Workload selectedWorkload, double share) {
+    List<Phase> createPhases(Workload selectedWorkload, double share) {
         return WorkloadScenario.createPhases(
                 selectedWorkload,
                 (rates.isEmpty() ? List.of(selectedWorkload.getDefaultRate()) : rates)
@@ -474,7 +409,7 @@ final class BenchOptions {
                 new Bursts(burstFactor, TimeUnit.MILLISECONDS.toNanos(burstPeriodMillis)));
     }
 
-    private int getParticipantCount() {
+    int getParticipantCount() {
         return Objects.requireNonNullElse(
                 participantCount, workload == Workload.SCHEME ? DEFAULT_BANK_COUNT : DEFAULT_PARTICIPANT_COUNT);
     }
@@ -522,7 +457,7 @@ final class BenchOptions {
         }
     }
 
-    private void validateRanges() {
+    void validateRanges() {
         rates.forEach(rate -> checkRange("--rate", rate, 1, MAX_RATE));
         checkRange("--flood-rate", getFloodRate(), 1, MAX_RATE);
         checkRange("--burst-factor", burstFactor, 1, MAX_BURST_FACTOR);
@@ -618,7 +553,7 @@ final class BenchOptions {
         return Math.clamp(threadCount, MIN_THREAD_COUNT, getParticipantCount());
     }
 
-    private double getMaxRate(Workload selectedWorkload) {
+    double getMaxRate(Workload selectedWorkload) {
         return rates.stream().max(Double::compare).orElse(selectedWorkload.getDefaultRate());
     }
 

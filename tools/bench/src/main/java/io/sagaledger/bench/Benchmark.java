@@ -258,7 +258,13 @@ final class Benchmark {
 
     private LoadRun createLoadRun(Scenario.Environment environment) {
         return new LoadRun(
-                cluster, environment, scenario, options.getReportedPhases(scenario), processes, outages, progress);
+                cluster,
+                environment,
+                scenario,
+                new ProcessDivision(options).getReportedPhases(scenario),
+                processes,
+                outages,
+                progress);
     }
 
     private FinalCheck.Summary runFinalCheck(

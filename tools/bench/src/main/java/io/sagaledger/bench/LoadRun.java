@@ -87,8 +87,8 @@ final class LoadRun {
                 .toList();
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));
         resumptions = new ResumptionTracker(clock);
-        timeTables =
-                new TimeTableRecorder(environment.admin(), environment.cluster().getNodes(), phases);
+        timeTables = new TimeTableRecorder(
+                environment.admin(), environment.cluster().getNodes(), processes.parent() == null ? phases : List.of());
     }
 
     LoadReport runLoad(Scenario.Driver driver, List<Fault> faults, ResourceMonitor resources)

@@ -1,0 +1,63 @@
+# The `scheme` workload
+
+## Problem
+
+`peak` has 8 banks, long batch streams and no receiving bank, so it hides every cost that grows with the number of banks. `bench` allowed 64 participants,
+with a thread and a port each. [Benchmarking](../docs/benchmarking.md#banks-traffic) defines the traffic that replaces this.
+
+## Decisions
+
+The alternatives in this section were rejected by reasoning, and not built.
+
+- **A payment proves itself.** Its `reference` holds its position, both banks and a checksum of the accounts, the amount and the metadata. Any thread or process checks a
+  request, notice or event without a lookup, and the decline follows from the checksum. The only state is 20 B per payment: the first due time and delay, which lines
+  have arrived with which id and outcome, and the payer's outcome.
+- **A request's size follows from a sequence.** Each block of 55 payments has one request of each size from 1 to 10, in a varying order, so the final check recomputes a payment's bank.
+- **Generators divide the payees' banks.** The payer's side must know the delay that the payee's bank drew, and an endpoint draws it per post, so it cannot be derived from the payment.
+
+  | Division | Why not |
+  |---|---|
+  | Each generator has banks of its own | Five generators give five largest banks of 9% instead of one of 45%. |
+  | One set of banks, and payments stay among a generator's banks | Most of the largest bank's payments become internal, with one event instead of two. That is an easier workload. |
+  | By payer, with a channel between the generators for the delays | A second network, with a record per payment. |
+  | **By payee** | Only the payers' events cross, and a count and a hash per pair of generators checks them. The first generator has at least 45% of the load. |
+
+- **Generators meet in the cluster.** They exchange their ready times and those hashes as the limits of empty accounts. A fixed `--start-at` was missed by up to a minute
+  after creating accounts, and a coordinator would need another open port.
+- **One health check per node, instead of keep-alive lines.** At 100,000/s about 35,000 requests are open, and a blank line every 200 ms would be 175,000 more writes per second.
+- **Each read is its own request,** and reads are a Poisson stream of their own. Sent with their payments, ten reads would need ten HTTP/1.1 connections of a bank at once.
+- **Several processes on one host.** The banks' connections exceed a limit of 20,000 open files. Children send their histograms to the first process over a Unix socket, so there is one report.
+
+## Where 0.4.0 breaks
+
+1,000 banks, all with endpoints, on 5 x 3 nodes with 2.6 GB of heap and no ahead-of-time cache, on a 32-core virtual machine. One run each:
+
+    bin/sagaledger bench --workload scheme --pull-fraction 0 --accounts 2000000 --warmup-s 21 --duration-s 10 --check-fraction 0.01 --rate R
+
+| Offered | Finished/s | Refused/s, with reads | Events' p99 | Cores of the host | Steal |
+|---|---|---|---|---|---|
+| 2,000/s | 1,014 | 1,776 | 14.5 s | 24.3, of which the generator 1.0 | 0.2 |
+| 10,000/s | 1,637 | 13,216 | 17.1 s | 22.0, of which the generator 1.7 | 2.3 |
+| 30,000/s and 100,000/s | 3,000 to 8,000 | | | | |
+
+**0.4.0 fails at 2,000/s, a fiftieth of the target,** and its nodes then take 22 ms of CPU time per finished payment. The first two runs had no violation. The last two were ended
+after 125 s, during their checks, and the generator was 8 to 16 s behind in them; their figures are sampled progress lines.
+
+Even at 200/s with 50 banks, on a shared host, the latency beyond the bank's delay had a p50 of about 510 ms and a p99 of about 700. A transfer learns only from the payee's shard that it
+needs an approval, so it has five dependent commits. No saving of CPU time brings that below 500 ms.
+
+## What went wrong in the generator
+
+- **Unlimited HTTP/1.1 pools.** With answers after 10 s, every request of a small bank opens a connection, and each TLS handshake delays the next tick. That is the probable cause of the
+  generator's backlog above; it was not profiled there. A bank's pool is now limited, and a request's wait for it counts as latency.
+- **10,842 "invalid signatures"** in the run at 100,000/s. The check included the example endpoint's limit of 30 s on a post's age, and posts had waited in the sockets of a generator that was far behind.
+  That is an inference, because the posts were not kept. The check now uses the post's own time, so only a wrong signature is a violation.
+- **A silent endpoint first ignored the posts of its silence.** They filled the nodes' 64 open posts, and a silence of 2 s made payments expire for 10 s. A stalled bank reads them late, and now this one does too.
+
+## What the generator said wrongly about itself
+
+| Fault | Change |
+|---|---|
+| A progress line had the percentiles of the transfers that were answered within 1 to 2 s, so a backlog looked like a fast second. | Unanswered transfers rank above the others, and are counted. The generator's own lag is shown in the second in which it occurs. |
+| Any 3 s without a status poll that showed a majority counted as an outage, and restarted the sagas' 30 s. Polls also time out under overload, so this hid overdue sagas. | An outage needs evidence from two or three sites. If all sites vanish without refusing a connection, and `bench` did not stop them, it is no longer excused. |
+| A generator that was late, or out of descriptors, gave a `FAIL` that looked like the cluster's. | The verdict says so. |
