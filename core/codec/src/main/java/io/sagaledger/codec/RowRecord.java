@@ -85,7 +85,7 @@ public class RowRecord {
         return hasTail() ? new ByteReader(tail) : EMPTY_READER;
     }
 
-    /** Sets the tail of a record that has none. Nobody modifies {@code bytes} afterwards. */
+    /** Sets the tail, unless {@code bytes} is empty. Nobody modifies {@code bytes} afterwards. */
     public final void setTail(byte[] bytes) {
         if (bytes.length > 0) {
             values[0] |= HAS_TAIL;

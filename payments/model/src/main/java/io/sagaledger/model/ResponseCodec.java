@@ -183,6 +183,7 @@ public final class ResponseCodec {
         return switch (row.getTypeCode()) {
             case TransferResponseRow.TYPE_CODE -> new TransferResponseRow(row).toResponse();
             case AccountResponseRow.TYPE_CODE -> AccountResponseRow.getAccount(row);
+            case PayeeHintRow.TYPE_CODE -> PayeeHintRow.getHint(row);
             default ->
                 throw new MalformedDataException(
                         "typeCode=%d is not a known response row".formatted(row.getTypeCode()));
@@ -191,15 +192,15 @@ public final class ResponseCodec {
 
     /** Puts {@code response} in {@code target}, or returns false if its type has no row. */
     public static boolean tryEncodeRow(Response response, ResponseRow target) {
-        if (response instanceof Response.Transfer transfer) {
-            TransferResponseRow.setTransfer(target, transfer);
-            return true;
+        switch (response) {
+            case Response.Transfer transfer -> TransferResponseRow.setTransfer(target, transfer);
+            case Response.Account account -> AccountResponseRow.setAccount(target, account);
+            case Response.PayeeHint hint -> PayeeHintRow.setHint(target, hint);
+            default -> {
+                return false;
+            }
         }
-        if (response instanceof Response.Account account) {
-            AccountResponseRow.setAccount(target, account);
-            return true;
-        }
-        return false;
+        return true;
     }
 
     public static Response readResponse(ByteReader reader) {

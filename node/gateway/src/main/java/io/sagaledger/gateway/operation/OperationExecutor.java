@@ -13,6 +13,7 @@ import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
+import io.sagaledger.model.PayeeHintRow;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -20,7 +21,6 @@ import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.View;
-import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
@@ -69,11 +69,12 @@ public final class OperationExecutor {
 
     public OperationExecutor(GatewayContext gateway, BackendClient backendClient, ParticipantNames participantNames) {
         this.gateway = gateway;
-        payeeLookup = new PayeeLookup(gateway.settings());
+
         this.backendClient = backendClient;
         this.participantNames = participantNames;
         sharding = new Sharding(gateway.config().shardCount());
         rowChannel = backendClient.openRowChannel(new RowReceiver());
+        payeeLookup = new PayeeLookup(gateway.settings(), sharding, rowChannel);
     }
 
     /** Returns whether {@link #refreshSettings} must precede the encoding of {@code view}, because it has a new participant. */
@@ -142,16 +143,15 @@ public final class OperationExecutor {
 
     /** Submits {@code request}, whose body is in {@link #requestRow}. */
     private void submitRow(OperationStart start, RowOperation request) {
-        Principal principal = start.source().getPrincipal();
-        if (payeeLookup.appliesTo(principal, request)) {
-            new Execution(start).submitRequest((Request) requestRow.decodeRequest(RequestFormat.INSTANCE));
-            return;
-        }
-        requestRow.setEnvelope(principal, request, request.getShard(sharding));
-        if (!requestRow.isWrite()) {
+        requestRow.setEnvelope(start.source().getPrincipal(), request, request.getShard(sharding));
+        long requestId = openRows.addRow(start, request.reportsDuration());
+        boolean startedLookup = payeeLookup.tryStartLookup(request, requestRow, requestId);
+        if (startedLookup || !requestRow.isWrite()) {
             start.source().getQueue().chargeRead();
         }
-        rowChannel.submitRow(requestRow, openRows.addRow(start, request.reportsDuration()));
+        if (!startedLookup) {
+            rowChannel.submitRow(requestRow, requestId);
+        }
     }
 
     private RequestSubmitter getSubmitter(OperationStart start) {
@@ -168,6 +168,10 @@ public final class OperationExecutor {
     private final class RowReceiver implements ClientSink {
         @Override
         public void sendRow(long requestId, ResponseRow row) {
+            if (PayeeLookup.isLookup(requestId)) {
+                payeeLookup.submitTransfer(requestId, PayeeHintRow.getHint(row));
+                return;
+            }
             boolean reportsDuration = openRows.reportsDuration(requestId);
             OperationStart start = openRows.removeRow(requestId);
             Principal viewer = start.source().getPrincipal();
@@ -190,7 +194,12 @@ public final class OperationExecutor {
 
         @Override
         public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
-            new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
+            if (PayeeLookup.isLookup(requestId)) {
+                payeeLookup.submitTransfer(
+                        requestId, response instanceof Response.PayeeHint hint ? hint : Response.PayeeHint.NONE);
+            } else {
+                new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
+            }
         }
     }
 
@@ -307,7 +316,7 @@ public final class OperationExecutor {
                 int shardCount = query.getShards(sharding).size();
                 runFanOut(shardCount, () -> client.submitRequest(principal, request, this::sendView));
             } else {
-                payeeLookup.submitRequest(this, principal, request, this::sendView);
+                submitRequest(principal, request, this::sendView);
             }
         }
 

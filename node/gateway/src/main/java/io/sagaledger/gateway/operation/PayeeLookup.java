@@ -1,71 +1,69 @@
 package io.sagaledger.gateway.operation;
 
+import io.sagaledger.codec.RecordTable;
+import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.model.ApprovalRole;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
-import io.sagaledger.replica.machine.Principal;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.function.Consumer;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.Sharding;
 
 /**
  * Finds a transfer's payee in this site before the transfer is submitted. That saves the two commits in which the saga would learn that the
- * payee's participant must be asked. The read costs CPU, so a sender without an approval endpoint, whose transfers can be plain, skips it.
- * Confined to one event loop.
+ * payee's participant must be asked. The read has the negated request id of its transfer. Confined to one event loop.
  */
 final class PayeeLookup {
     private final SettingsCache settingsCache;
+    private final Sharding sharding;
+    private final RowChannel channel;
+    private final RecordTable waitingTransfers = new RecordTable(0, RequestRow.CAPACITY);
+    private final RequestRow workingRow = new RequestRow();
+
     private long settingsVersion = -1;
+    private boolean hasCreditApprovals;
 
-    /** Sorted. */
-    private int[] senderIds = {};
-
-    PayeeLookup(SettingsCache settingsCache) {
+    PayeeLookup(SettingsCache settingsCache, Sharding sharding, RowChannel channel) {
         this.settingsCache = settingsCache;
+        this.sharding = sharding;
+        this.channel = channel;
     }
 
-    /** Submits {@code request}, after the lookup of its payee if that saves commits. */
-    void submitRequest(RequestSubmitter client, Principal sender, Request request, Consumer<Response> callback) {
-        if (appliesTo(sender, request)) {
-            submitWithHint(client, sender, (CreateTransfer) request, callback);
-        } else {
-            client.submitRequest(sender, request, callback);
-        }
+    static boolean isLookup(long requestId) {
+        return requestId < 0;
     }
 
-    boolean appliesTo(Principal sender, Request request) {
-        if (!(request instanceof CreateTransfer transfer)) {
+    /** Starts the lookup and returns true, unless it cannot save a commit. {@code request} is the body of {@code row}. */
+    boolean tryStartLookup(RowOperation request, RequestRow row, long requestId) {
+        if (!(request instanceof CreateTransfer transfer) || transfer.hold() || !hasCreditApprovals()) {
             return false;
         }
+        waitingTransfers.storeRecord(waitingTransfers.addId(requestId), row);
+        var lookup = new FindPayee(transfer.payee());
+        lookup.copyTo(workingRow);
+        workingRow.setEnvelope(row.getPrincipal(), lookup, lookup.getShard(sharding));
+        channel.submitRow(workingRow, -requestId);
+        return true;
+    }
+
+    private boolean hasCreditApprovals() {
         Settings settings = settingsCache.getNewest();
         if (settings.version() != settingsVersion) {
             settingsVersion = settings.version();
-            senderIds = selectSenderIds(settings.participantsById().values());
+            hasCreditApprovals = settings.participantsById().values().stream()
+                    .anyMatch(participant -> participant.approvesRole(ApprovalRole.PAYEE));
         }
-        return !transfer.hold() && Arrays.binarySearch(senderIds, sender.participantId()) >= 0;
+        return hasCreditApprovals;
     }
 
-    private static int[] selectSenderIds(Collection<Settings.Participant> participants) {
-        boolean approvesCredits =
-                participants.stream().anyMatch(participant -> participant.approvesRole(ApprovalRole.PAYEE));
-        return participants.stream()
-                .filter(participant -> approvesCredits && participant.approvesRole(ApprovalRole.PAYER))
-                .mapToInt(Settings.Participant::id)
-                .toArray();
-    }
-
-    /** A failed lookup only costs the two commits. */
-    static void submitWithHint(
-            RequestSubmitter client, Principal sender, CreateTransfer transfer, Consumer<Response> callback) {
-        client.submitRequest(
-                sender,
-                new FindPayee(transfer.payee()),
-                response -> client.submitRequest(
-                        sender,
-                        response instanceof Response.PayeeHint hint ? transfer.withPayeeHint(hint) : transfer,
-                        callback));
+    /** Submits the transfer of the lookup {@code lookupId}. A failed lookup passes no hint, which only costs the two commits. */
+    void submitTransfer(long lookupId, Response.PayeeHint hint) {
+        int slot = waitingTransfers.findSlot(-lookupId);
+        waitingTransfers.loadRecord(slot, workingRow);
+        waitingTransfers.removeSlot(slot);
+        CreateTransfer.addPayeeHint(workingRow, hint);
+        channel.submitRow(workingRow, -lookupId);
     }
 }

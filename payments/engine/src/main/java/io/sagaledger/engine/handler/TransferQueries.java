@@ -14,6 +14,7 @@ import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.PayeeHintRow;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -93,12 +94,18 @@ final class TransferQueries {
 
     ApplyResult findPayee(Caller caller, FindPayee request) {
         Account payee = state.ledger.findAccount(request.account());
-        if (payee == null
-                || !state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
-                || ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), state.settings) != null) {
-            return new ApplyResult.Ready(Response.PayeeHint.NONE);
-        }
-        return new ApplyResult.Ready(new Response.PayeeHint(payee.getParticipantId(), payee.getCurrencyNumber()));
+        ApplyResult.ReadyRow result = state.context.getRowResult();
+        PayeeHintRow.setHint(
+                result.response(),
+                payee != null && needsApproval(payee)
+                        ? new Response.PayeeHint(payee.getParticipantId(), payee.getCurrencyNumber())
+                        : Response.PayeeHint.NONE);
+        return result;
+    }
+
+    private boolean needsApproval(Account payee) {
+        return state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
+                && ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), state.settings) == null;
     }
 
     ApplyResult findTransfer(Caller caller, FindTransfer request) {

@@ -57,6 +57,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     private static final int TAIL_FLAGS =
             KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG;
 
+    private static final int MAX_HINT_BYTES = 16;
+
     private static final long BODY_MASK = Field.toMask(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
 
@@ -200,18 +202,33 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
-        return replaceOptions(new Options(packedKey().text(), reference(), newCurrency, newAttributes, payeeHint()));
-    }
-
-    public CreateTransfer withPayeeHint(Response.PayeeHint hint) {
-        return replaceOptions(new Options(packedKey().text(), reference(), currency(), attributes(), hint));
-    }
-
-    private CreateTransfer replaceOptions(Options options) {
         var copy = new RowRecord(0, LAYOUT.getColumnCount());
         setTerms(copy, account(), packedKey(), payee(), amount(), timeoutMillis());
-        setOptions(copy, hold(), waitForOutcome(), options);
+        setOptions(
+                copy,
+                hold(),
+                waitForOutcome(),
+                new Options(packedKey().text(), reference(), newCurrency, newAttributes, payeeHint()));
         return new CreateTransfer(copy);
+    }
+
+    /** Returns this transfer, which has no hint, with {@code hint}. */
+    public CreateTransfer withPayeeHint(Response.PayeeHint hint) {
+        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+        copyTo(copy);
+        addPayeeHint(copy, hint);
+        return new CreateTransfer(copy);
+    }
+
+    /** Adds {@code hint} to the transfer in {@code target}, which has none. It is the last option, so the others stay encoded. */
+    public static void addPayeeHint(RowRecord target, Response.PayeeHint hint) {
+        if (hint.isPresent()) {
+            var tail = new ByteWriter(target.getTail().length + MAX_HINT_BYTES);
+            tail.writeRaw(target.getTail(), 0, target.getTail().length);
+            hint.writeFields(tail);
+            target.set(FLAGS, target.get(FLAGS) | PAYEE_HINT_FLAG);
+            target.setTail(tail.toByteArray());
+        }
     }
 
     @Override

@@ -1,9 +1,12 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RowDecoder;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -14,7 +17,10 @@ import java.util.List;
  * Reads from the nearest replica which participant must approve a credit to {@code account}. An account's participant and currency never
  * change, so a stale answer is still true. No client sees it.
  */
-public record FindPayee(long account) implements Request.ForAccount {
+public record FindPayee(long account) implements Request.ForAccount, RowOperation {
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int ACCOUNT = LAYOUT.addColumn();
+
     public static final OperationSpec<FindPayee> SPEC = new OperationSpec<>(
             52,
             FeatureLevel.LEVEL_3,
@@ -23,7 +29,7 @@ public record FindPayee(long account) implements Request.ForAccount {
             WorkClass.READ,
             ShardKey.ACCOUNT,
             Idempotency.NATURAL,
-            reader -> new FindPayee(reader.readVarLong()),
+            new RowDecoder<>(LAYOUT, (row, _) -> new FindPayee(row.get(ACCOUNT))),
             List.of());
 
     @Override
@@ -37,7 +43,8 @@ public record FindPayee(long account) implements Request.ForAccount {
     }
 
     @Override
-    public void writeFields(ByteWriter writer) {
-        writer.writeVarLong(account);
+    public void copyTo(RowRecord target) {
+        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        target.set(ACCOUNT, account);
     }
 }
