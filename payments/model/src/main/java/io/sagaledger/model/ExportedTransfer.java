@@ -8,11 +8,10 @@ public record ExportedTransfer(long startMillis, long endMillis, Response.Transf
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(startMillis);
         writer.writeVarLong(endMillis);
-        transfer.writeTo(writer);
+        ResponseCodec.writeTransfer(transfer, writer);
     }
 
     static ExportedTransfer readFrom(ByteReader reader) {
-        return new ExportedTransfer(
-                reader.readVarLong(), reader.readVarLong(), (Response.Transfer) ResponseCodec.readResponse(reader));
+        return new ExportedTransfer(reader.readVarLong(), reader.readVarLong(), ResponseCodec.readTransfer(reader));
     }
 }

@@ -298,7 +298,7 @@ public final class ResponseCodec {
                 reader.readVarLong());
     }
 
-    private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {
+    static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {
         transfer.id().writeTo(writer);
         writer.writeCode(transfer.kind());
         transfer.packedKey().writeTo(writer);
@@ -320,7 +320,7 @@ public final class ResponseCodec {
         writer.writeBoolean(transfer.creditApprovalRequested());
     }
 
-    private static Response.Transfer readTransfer(ByteReader reader) {
+    static Response.Transfer readTransfer(ByteReader reader) {
         return new Response.Transfer(
                 TransferId.readFrom(reader),
                 reader.readCode(TransferKind.CODES),
