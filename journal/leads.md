@@ -58,6 +58,9 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
+- `verify` charges a failure to the site fault during which its request *ended*. A gateway holds an update's 504 until 4.5 s after its start, and the next fault can begin 0.5 s after a recovery.
+  So `verify --rounds 1 --seed 51` on `fdcb9bfd` reported one violation of P12: a freeze without a key reached s4n2 0.9 s after that node had started empty, 2.6 s before it was ready and 4.1 s before s2 lost power,
+  and got its 504 after 4.50 s. Ten other updates of the account took 0.13 to 0.26 s meanwhile, so the node's own start probably interrupted it. No log shows when. The other 11 M assertions passed.
 - No test aims at `ControlClient.commitOrRepeatChange`, at the wiring of `SystemClock.getSlewNanos`, or at that of F116 in `NodeReplicas`.
 - The simulator forces its recovery last, and checks no group's reason after it.
 - CI does not run `ReleasedBinariesTest`.

@@ -1,16 +1,22 @@
 # F264: A snapshot that is damaged after its verification stops the node
 
-Open. Found by one of 2,000 new seeds of the simulator.
+Found by one of 2,000 new seeds of the simulator, and again by one of 1,000.
 
-## How it shows
+## How it showed
 
-Seed 830462 flips a bit in `checkpoint.tmp` after the copy has been verified, and before it is loaded. The node stops with a checksum mismatch, and the simulator allows a stop only after an error of the device.
+Seed 830462 flipped a bit in `checkpoint.tmp` after the copy had been verified, and before it was loaded. The node stopped with a checksum mismatch, and the simulator allows a stop only after an error of the device.
 
 ## Cause
 
-It is the cost of [F191](F191-snapshot-exhausts-heap.md)'s fix: the replica has freed its tables by then, so it has no state to continue with. The node restarts from its own checkpoint, which the seed does not reach.
-Reloading that checkpoint without a restart would avoid the stop, and has not been tried.
+It was the cost of [F191](F191-snapshot-exhausts-heap.md)'s fix: the replica has freed its tables by then, so it has no state to continue with.
+
+## Fix
+
+The replica stays in its installation, and asks the other sites in turn for a new copy. It tells consensus nothing, which could otherwise deliver entries to it.
+A copy that fails to load and still passes its checksums stops the node as before, because another copy would fail alike.
+
+Reloading the replica's own checkpoint was rejected: it needs a replay of the log and a truncation of the history, which is a restart of one shard, for a state that is too old anyway.
 
 ## Test
 
-`DamagedSnapshotScenarioTest.survivesABitFlipInAVerifiedSnapshot` is expected to fail. It first replayed that seed, which the next change of timing broke. It now flips a bit at several times before the end of a scripted installation.
+`DamagedSnapshotScenarioTest.survivesABitFlipInAVerifiedSnapshot` flips bits at several times before the end of a scripted installation.

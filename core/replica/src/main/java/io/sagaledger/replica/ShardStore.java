@@ -27,7 +27,7 @@ public interface ShardStore extends HistoryWriter {
 
         /**
          * Frees the state that an installation replaces, because the heap may not hold both. It runs on the worker thread before
-         * {@link #restore}. From then on the installation succeeds or stops the node.
+         * {@link #restore}. If the installation still fails, only another one can give the replica a state.
          */
         default void releaseState() {}
     }

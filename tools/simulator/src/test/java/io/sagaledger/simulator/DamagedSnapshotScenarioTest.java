@@ -3,24 +3,20 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchIllegalStateException;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.TraceEvent;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class DamagedSnapshotScenarioTest {
     /** Replays one installation with a bit flip at ever earlier times before its end, so that one follows the verification. */
     @Test
-    @ExpectedToFail(value = "F264", withExceptions = MultipleFailuresError.class)
     void survivesABitFlipInAVerifiedSnapshot() {
         Scenario undamaged = restartLaggingNode();
-        undamaged.runUntil(
-                () -> undamaged.cluster.getTrace().getCount(TraceEvent.SNAPSHOT_INSTALLED) > 0, Scenario.TIMEOUT_NANOS);
+        undamaged.runUntil(() -> countInstallations(undamaged) > 0, Scenario.TIMEOUT_NANOS);
         long installedNanos = undamaged.cluster.getScheduler().getNowNanos();
+        undamaged.runFor(10 * SECOND);
+        long expectedCount = countInstallations(undamaged);
 
         int flipCount = 0;
         for (long leadNanos = MILLISECOND; leadNanos <= 32 * MILLISECOND; leadNanos *= 2) {
@@ -29,14 +25,16 @@ class DamagedSnapshotScenarioTest {
                     installedNanos - leadNanos - scenario.cluster.getScheduler().getNowNanos());
             if (flipSnapshotBits(scenario.getNode("s1n1"))) {
                 flipCount++;
-                IllegalStateException failure = catchIllegalStateException(() -> scenario.runFor(SECOND));
-                if (failure != null) {
-                    assertThat(failure).hasMessageContaining("failed without a device error");
-                }
-                assertAll(() -> assertThat(failure).isNull());
+                scenario.runUntil(() -> countInstallations(scenario) >= expectedCount, Scenario.TIMEOUT_NANOS);
+                assertThat(scenario.cluster.getTrace().getCount(TraceEvent.STORAGE_FAILED))
+                        .isZero();
             }
         }
         assertThat(flipCount).isPositive();
+    }
+
+    private static long countInstallations(Scenario scenario) {
+        return scenario.cluster.getTrace().getCount(TraceEvent.SNAPSHOT_INSTALLED);
     }
 
     /** Flips many bits, because much of a small file is a header that the node has already read. Returns whether there was a snapshot. */

@@ -371,7 +371,20 @@ final class ShardReplica implements ReplicaView {
                 state.getPosition().index(),
                 new SnapshotRestorer(),
                 this::finishInstallation,
-                () -> finishInstallation(null)));
+                () -> onInstallationFailed(sourceNode)));
+    }
+
+    /** Without its state the replica can apply no entry, so it then asks each other site in turn until an installation succeeds. */
+    private void onInstallationFailed(int sourceNode) {
+        if (releasedStatus == null || closed) {
+            finishInstallation(null);
+            return;
+        }
+        int site = (NodeIds.getSite(sourceNode) + 1) % NodeIds.SITE_COUNT;
+        int nextSite = site == context.getSite() ? (site + 1) % NodeIds.SITE_COUNT : site;
+        installations.onInstallationFinished(false);
+        installations.addInstallation(
+                () -> startInstallation(context.getTopology().getNode(shard, nextSite)));
     }
 
     private void finishInstallation(@Nullable ShardState installed) {

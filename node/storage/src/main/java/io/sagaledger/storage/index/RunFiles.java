@@ -241,7 +241,7 @@ public final class RunFiles {
         }
     }
 
-    void deleteRuns(List<Run> runs) throws IOException {
+    public void deleteRuns(List<Run> runs) throws IOException {
         // If a crash lost both a merged run and its inputs, the next start would have to index their range again.
         directory.syncEntries();
         for (Run run : runs) {

@@ -129,16 +129,23 @@ public final class SnapshotInstaller {
                     offered.history().dropPagesBefore(parameters.localHistory().firstPage());
             Checkpoint checkpoint = checkpoints.completeCopy(
                     file, new CheckpointMetadata(offered.position(), history, offered.stateBytes()));
-            try {
-                checkpoint.verifyChunks();
-            } catch (MalformedDataException damage) {
-                context.reportWarning("the checkpoint of node=%s is damaged: %s"
-                        .formatted(NodeIds.format(offer.node()), damage.getMessage()));
+            if (verifyCopy(checkpoint, "the checkpoint of node=" + NodeIds.format(offer.node()))) {
+                copyHistory(offer.node(), checkpoint);
+            } else {
                 checkpoints.discardTemporaryFile(file);
                 tryNextSource();
-                return;
             }
-            copyHistory(offer.node(), checkpoint);
+        }
+
+        /** Returns false, after a warning that names {@code subject}, if {@code checkpoint} is damaged. */
+        private boolean verifyCopy(Checkpoint checkpoint, String subject) throws IOException {
+            try {
+                checkpoint.verifyChunks();
+                return true;
+            } catch (MalformedDataException damage) {
+                context.reportWarning("%s is damaged: %s".formatted(subject, damage.getMessage()));
+                return false;
+            }
         }
 
         private void copyHistory(int sourceNode, Checkpoint checkpoint) {
@@ -196,10 +203,20 @@ public final class SnapshotInstaller {
             });
         }
 
-        /** The replica has no state to continue with, so a failure stops the node, which restarts from its own checkpoint. */
+        /** The replica has no state to continue with, so any failure but a damaged copy stops the node, which restarts from its own checkpoint. */
         private void commitInstallation(Checkpoint checkpoint, CheckpointMetadata metadata, List<Run> runs)
                 throws IOException {
-            Result<T> result = new Result<>(checkpoint.restoreState(parameters.restorer()), metadata, runs);
+            Result<T> result;
+            try {
+                result = new Result<>(checkpoint.restoreState(parameters.restorer()), metadata, runs);
+            } catch (MalformedDataException error) {
+                if (verifyCopy(checkpoint, "a verified copy of a snapshot")) {
+                    throw error;
+                }
+                runFiles.deleteRuns(runs);
+                abortInstallation(checkpoint);
+                return;
+            }
             checkpoints.commitCheckpoint(checkpoint);
             context.postToWorker(() -> parameters.onInstalled().accept(result));
         }
