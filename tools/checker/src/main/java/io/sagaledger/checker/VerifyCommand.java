@@ -65,6 +65,9 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--faults", split = ",", description = "The faults of the schedule.")
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
 
+    @Option(names = "--delivery", description = "How the approving bank gets its messages: push, pull or alternating.")
+    WorkloadOptions.Delivery delivery = WorkloadOptions.Delivery.ALTERNATING;
+
     @Option(
             names = "--output-directory",
             description = "Receives the history and node logs. Default: a new temporary directory.")
@@ -122,7 +125,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Path directory = outputDirectory == null
                 ? Files.createTempDirectory("sagaledger-verify-" + seed + "-")
                 : Files.createDirectories(outputDirectory);
-        WorkloadOptions options = new WorkloadOptions(seed, scenariosPerSecond, approvalHost, outageSeconds);
+        WorkloadOptions options = new WorkloadOptions(seed, scenariosPerSecond, approvalHost, outageSeconds, delivery);
         System.out.printf("Recording seed %d for %d s in %s%n", seed, durationSeconds, directory);
         try (HistoryFile history = new HistoryFile(directory.resolve(HISTORY_FILE_NAME))) {
             if (clusterFile == null) {

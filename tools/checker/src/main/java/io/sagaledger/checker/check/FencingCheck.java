@@ -38,6 +38,11 @@ final class FencingCheck implements Check {
                         "a minority site called the approval endpoint",
                         call,
                         fault);
+                violations.requireThat(
+                        call.streamSite() == null || !isWithoutLease(fault, call.streamSite(), call.timeMicros()),
+                        "a minority site delivered a message",
+                        call,
+                        fault);
             }
             for (Transfer transfer : history.finalTransfers.values()) {
                 violations.requireThat(

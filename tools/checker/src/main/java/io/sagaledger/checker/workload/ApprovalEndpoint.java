@@ -27,9 +27,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A recording approval endpoint. It answers every epoch, also an old one, and gives each new owner the opposite verdict
+ * A recording approval endpoint, which also answers pulled messages. It answers every epoch, also an old one, and gives each new owner the opposite verdict
  * of the previous one, so that a verdict that is not fenced changes the outcome.
  */
 final class ApprovalEndpoint implements AutoCloseable {
@@ -93,7 +94,7 @@ final class ApprovalEndpoint implements AutoCloseable {
                     String.valueOf(exchange.getRequestHeaders().getFirst("Sagaledger-Signature")), body);
             StringBuilder answers = new StringBuilder();
             for (String line : body.lines().toList()) {
-                answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid));
+                answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid, null));
             }
             Thread.sleep(random.nextInt(MAX_RESPONSE_DELAY_MILLIS));
             byte[] response = answers.toString().getBytes(StandardCharsets.UTF_8);
@@ -104,13 +105,25 @@ final class ApprovalEndpoint implements AutoCloseable {
         }
     }
 
-    private String handleLine(JsonNode line, boolean signatureValid) {
+    /** A pulled message has no signature and no response. */
+    void handlePulledMessage(JsonNode line, String streamSite) {
+        handleLine(line, true, streamSite);
+    }
+
+    private String handleLine(JsonNode line, boolean signatureValid, @Nullable String streamSite) {
         String type = line.path("type").asText();
         String transferId = line.path("transfer_id").asText();
         long epoch = line.path("epoch").asLong();
-        String verdict = type.startsWith("approve") ? issueVerdict(type, transferId, epoch) : "";
+        String verdict = type.startsWith("approve") ? issueVerdict(type, transferId, epoch, streamSite != null) : "";
         history.appendEvent(new ApprovalCall(
-                Micros.readClock(), type, transferId, epoch, line.path("site").asText(), signatureValid, verdict));
+                Micros.readClock(),
+                type,
+                transferId,
+                epoch,
+                line.path("site").asText(),
+                signatureValid,
+                verdict,
+                streamSite));
         if (!type.equals("approve")) {
             outcomeReceivedById.merge(transferId, verdict.isEmpty(), Boolean::logicalOr);
         }
@@ -119,9 +132,10 @@ final class ApprovalEndpoint implements AutoCloseable {
                 : Json.MAPPER.createObjectNode().put("transfer_id", transferId).put("verdict", verdict) + "\n";
     }
 
-    private String issueVerdict(String type, String transferId, long epoch) {
+    private String issueVerdict(String type, String transferId, long epoch, boolean pulled) {
         boolean approved = decideApproval(type + " " + transferId, epoch);
-        if (random.nextInt(100) >= LATE_PERCENT) {
+        boolean late = random.nextInt(100) < LATE_PERCENT;
+        if (!late && !pulled) {
             return approved ? "approved" : "declined";
         }
         Request verdict = Request.create(Operation.VERDICT)
@@ -131,7 +145,7 @@ final class ApprovalEndpoint implements AutoCloseable {
                 .withField("approved", approved)
                 .withField("epoch", epoch);
         lateVerdicts.startTask(() -> {
-            Thread.sleep(random.nextInt(MAX_VERDICT_DELAY_MILLIS));
+            Thread.sleep(random.nextInt(late ? MAX_VERDICT_DELAY_MILLIS : MAX_RESPONSE_DELAY_MILLIS));
             client.sendWithRetries(verdict, () -> api.chooseNode(random));
         });
         return "pending";

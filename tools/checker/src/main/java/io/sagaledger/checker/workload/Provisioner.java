@@ -21,6 +21,7 @@ final class Provisioner {
     private static final long FEE_BASIS_POINTS = 250;
     private static final long MIN_ACCOUNT_ID = 1L << 50;
     private static final int MAX_ATTEMPTS = 100;
+    private static final int MAX_STREAMS = 64;
 
     private final HttpApi api;
     /** Not seeded: runs with one seed against one cluster need different accounts. */
@@ -45,6 +46,14 @@ final class Provisioner {
         createToken(plainPath, Caller.PLAIN_BANK);
         createToken(approvingPath, Caller.APPROVING_BANK);
         sendRequest("DELETE", plainPath + "/tokens/" + createToken(plainPath, Caller.REVOKED), Map.of());
+    }
+
+    /** The streams of failed nodes may count for a while, so the bank gets more than it opens. */
+    void setDelivery(boolean pull) throws IOException, InterruptedException {
+        sendRequest(
+                "PATCH",
+                "/v1/participants/" + getParticipantName(Caller.APPROVING_BANK),
+                Map.of("delivery", pull ? "pull" : "push", "max_streams", MAX_STREAMS));
     }
 
     Setup createAccounts(long seed, long outageAllowanceSeconds) throws IOException, InterruptedException {

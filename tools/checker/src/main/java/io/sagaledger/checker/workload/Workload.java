@@ -6,6 +6,7 @@ import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
+import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.Setup;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Workload {
     }
 
     private static final int MAX_CONCURRENT_SCENARIOS = 600;
+    private static final Duration DELIVERY_INTERVAL = Duration.ofSeconds(7);
     private static final Duration EVENT_POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final HttpApi api;
@@ -41,16 +43,25 @@ public final class Workload {
 
     public void recordHistory(FaultPhase faults) throws IOException, InterruptedException {
         try (ApprovalEndpoint endpoint =
-                new ApprovalEndpoint(options.approvalHost(), api, history, new Random(random.nextLong()))) {
+                        new ApprovalEndpoint(options.approvalHost(), api, history, new Random(random.nextLong()));
+                var puller =
+                        new MessagePuller(api, history, new Random(options.seed()), endpoint::handlePulledMessage)) {
             Provisioner provisioner = new Provisioner(api);
             provisioner.createParticipants(endpoint);
+            if (options.delivery() != WorkloadOptions.Delivery.PUSH) {
+                provisioner.setDelivery(true);
+                puller.startStreams();
+            }
             Setup setup = provisioner.createAccounts(options.seed(), options.outageAllowanceSeconds());
             history.appendEvent(setup);
             List<EventFollower> followers = Stream.of(Caller.PLAIN_BANK, Caller.APPROVING_BANK)
                     .map(caller -> new EventFollower(api, client, caller, new Random(random.nextLong())))
                     .toList();
             readEventsToEnd(followers);
-            runClients(setup, followers, faults);
+            runClients(setup, followers, faults, provisioner);
+            if (options.delivery() != WorkloadOptions.Delivery.PUSH && puller.getMessageCount() == 0) {
+                history.appendEvent(new RunFailure("the approving bank pulled no message"));
+            }
             waitUntilNothingIsHeld(setup);
             endpoint.awaitOutcomeNotices();
             readFinalState(setup);
@@ -61,8 +72,11 @@ public final class Workload {
         }
     }
 
-    private void runClients(Setup setup, List<EventFollower> followers, FaultPhase faults) {
+    private void runClients(Setup setup, List<EventFollower> followers, FaultPhase faults, Provisioner provisioner) {
         try (TaskGroup tasks = new TaskGroup(history)) {
+            if (options.delivery() == WorkloadOptions.Delivery.ALTERNATING) {
+                tasks.startTask(() -> alternateDelivery(provisioner));
+            }
             tasks.startTask(() -> startScenarios(setup));
             followers.forEach(follower -> tasks.startTask(() -> followEvents(follower)));
             tasks.startTask(() -> {
@@ -90,6 +104,17 @@ public final class Workload {
                     }
                 });
                 Thread.sleep(Duration.ofSeconds(1).dividedBy(options.scenariosPerSecond()));
+            }
+        }
+    }
+
+    private void alternateDelivery(Provisioner provisioner) throws InterruptedException {
+        for (boolean pull = false; !stopped; pull = !pull) {
+            Thread.sleep(DELIVERY_INTERVAL);
+            try {
+                provisioner.setDelivery(pull);
+            } catch (IOException _) {
+                // An outage has outlasted the attempts, and the bank serves both deliveries.
             }
         }
     }

@@ -156,6 +156,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsAMessageFromTheStreamOfAMinoritySite() {
+        history.addFault(1, 20, true, "s4");
+        history.events.add(new ApprovalCall(10 * Micros.PER_SECOND, "approve", "t1", 2, "s2", true, "pending", "s4"));
+
+        assertViolation("P7: a minority site delivered");
+    }
+
+    @Test
     void detectsVerdictOfOldEpoch() {
         history = new ForgedHistory(ForgedHistory.createTransfer("t1", "completed", 10, "hold", "approve", "settle"));
         history.events.add(new ApprovalCall(1, "approve", "t1", 1, "s1", true, "approved"));
