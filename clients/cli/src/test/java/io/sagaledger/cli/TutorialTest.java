@@ -56,17 +56,14 @@ class TutorialTest {
         }
     }
 
-    /** Changes only the directory and the two ports, which a reader on this host may be using. */
+    /** Changes only the directory and the port, which a reader on this host may be using. */
     private String replaceSharedResources(String tutorial) throws IOException {
-        try (var south = new ServerSocket(0);
-                var west = new ServerSocket(0)) {
+        try (var south = new ServerSocket(0)) {
             Map<String, String> replacements = Map.of(
                     "/tmp/tutorial",
                     directory.resolve("cluster").toString(),
                     "7301",
-                    String.valueOf(south.getLocalPort()),
-                    "7302",
-                    String.valueOf(west.getLocalPort()));
+                    String.valueOf(south.getLocalPort()));
             return Pattern.compile(String.join("|", replacements.keySet()))
                     .matcher(tutorial)
                     .replaceAll(match -> Matcher.quoteReplacement(replacements.get(match.group())));
