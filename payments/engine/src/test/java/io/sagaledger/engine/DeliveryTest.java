@@ -18,9 +18,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutParticipant;
-import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,12 +133,6 @@ class DeliveryTest {
         assertThat(signOff(receiver, "receiver")).isInstanceOf(Response.SettingsExcerpt.class);
         assertThat(sendPayment("second").reasonCode()).isEqualTo("AB08");
         assertProblem(signOff(sender, "receiver"), ErrorCode.FORBIDDEN);
-    }
-
-    @Test
-    void needsLevel5ForTheDeliveryFields() {
-        assertThat(new UpdateParticipant(NO_CHANGE.withDelivery(PULL_CREDITS)).getMinFeatureLevel())
-                .isEqualTo(FeatureLevel.LEVEL_5);
     }
 
     private Response signOff(Principal principal, String name) {

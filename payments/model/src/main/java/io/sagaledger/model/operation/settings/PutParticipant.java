@@ -159,14 +159,6 @@ public record PutParticipant(
         return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl, controls, delivery);
     }
 
-    @Override
-    public int getMinFeatureLevel() {
-        if (hasLevel5Fields()) {
-            return FeatureLevel.LEVEL_5;
-        }
-        return hasLevel3Fields() ? FeatureLevel.LEVEL_3 : SPEC.minFeatureLevel();
-    }
-
     private boolean hasLevel5Fields() {
         return !delivery.equals(Delivery.Change.NONE);
     }

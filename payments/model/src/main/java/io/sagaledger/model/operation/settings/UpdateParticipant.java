@@ -36,11 +36,6 @@ public record UpdateParticipant(PutParticipant change) implements Request.Settin
     }
 
     @Override
-    public int getMinFeatureLevel() {
-        return Math.max(SPEC.minFeatureLevel(), change.getMinFeatureLevel());
-    }
-
-    @Override
     public Request withoutGeneratedFields() {
         return new UpdateParticipant((PutParticipant) change.withoutGeneratedFields());
     }
