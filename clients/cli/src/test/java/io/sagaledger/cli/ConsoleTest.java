@@ -3,9 +3,15 @@ package io.sagaledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sagaledger.approval.Decision;
+import io.sagaledger.approval.PullingBank;
+import io.sagaledger.approval.Verdict;
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.NewTransferGroup;
+import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.client.TransferGroup;
@@ -61,7 +67,7 @@ class ConsoleTest {
     void checkBrowserLog() {
         assertThat(browser.takeLogMessages())
                 .allMatch(message -> message.matches(
-                        ".*/(v1/.*|console/(currencies|latency|incidents)) - Failed to load resource.*"));
+                        ".*/(v1/.*|console/(currencies|latency|incidents|participants)) - Failed to load resource.*"));
     }
 
     @Test
@@ -80,6 +86,39 @@ class ConsoleTest {
 
         browser.findElement("#sign-out").click();
         browser.waitForText("#audit", "^$");
+    }
+
+    @Test
+    void showsTheAvailabilityAndTheOutcomesOfABankWhoseStreamIsAtAnotherNode() throws Exception {
+        client.putEndpoints(
+                        "console-bank",
+                        EndpointChanges.NONE
+                                .withDelivery(Participant.Delivery.PULL)
+                                .withApprovesCredits(true))
+                .join();
+        client.createAccount(new NewAccount(3090, "BND", 100)).join();
+        client.createAccount(new NewAccount(3091, "BND", "console-bank", 0, null))
+                .join();
+        var config = new ClientConfig(
+                List.of(cluster.getNodes().getFirst().url()),
+                client.createToken("console-bank").join().token());
+        signIn();
+        browser.findElement("#participant-filter").sendKeys("Console-b");
+        browser.waitForText("#participants tbody", "^console-bankunreachablepull, 0 streams0–0000$");
+
+        try (var bank = new SagaledgerClient(config)) {
+            bank.openMessageConsumer(new PullingBank(
+                    request -> request.amount() == 1 ? Decision.APPROVED : new Decision(Verdict.DECLINED, 0)));
+            browser.waitForText("#participants tbody", "^console-bankavailablepull, 1 stream");
+            for (int amount = 1; amount <= 3; amount++) {
+                client.createTransfer(new NewTransfer("console-" + amount, 3090, 3091, amount))
+                        .join();
+            }
+            browser.waitForText("#participants tbody", "stream3[0-9]+ ms1200$");
+
+            bank.setAvailability("console-bank", false).join();
+            browser.waitForText("#participants tbody", "^console-banksigned off");
+        }
     }
 
     @Test

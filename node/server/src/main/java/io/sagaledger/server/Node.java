@@ -123,7 +123,8 @@ public final class Node implements AutoCloseable {
                         timeMillis ->
                                 context.threads.consensus.postTask(consensus -> consensus.observeLogTime(timeMillis)),
                         monitoring.requestWindow,
-                        monitoring.latencies),
+                        monitoring.latencies,
+                        monitoring.deliveries),
                 context.relay);
         startTokenExchange();
         context.relay.startRelay(

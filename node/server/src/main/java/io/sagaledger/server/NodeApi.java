@@ -111,7 +111,8 @@ final class NodeApi {
                 threads.phases,
                 monitoring.requestWindow,
                 Stream.of(
-                                ConsoleRoutes.createRoutes(monitoring.latencies, monitoring.incidents),
+                                ConsoleRoutes.createRoutes(
+                                        monitoring.latencies, monitoring.deliveries, monitoring.incidents),
                                 new BackupRoutes(config, threads.workers).createRoutes(),
                                 clusterRoutes.createRoutes())
                         .flatMap(List::stream)

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.server.adapter.ClockOffsetFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.console.DeliveryCollector;
 import io.sagaledger.server.console.IncidentFile;
 import io.sagaledger.server.console.IncidentTimeline;
 import io.sagaledger.server.console.LatencyCollector;
@@ -34,6 +35,7 @@ import java.time.Duration;
 final class NodeMonitoring {
     final HealthMonitor health;
     final LatencyCollector latencies;
+    final DeliveryCollector deliveries;
     final IncidentTimeline incidents;
     final RequestWindow requestWindow = new RequestWindow(System.nanoTime());
     private final NodeContext context;
@@ -57,6 +59,8 @@ final class NodeMonitoring {
         incidents = new IncidentTimeline(
                 context.node,
                 (shard, site) -> context.membership.getMap().topology().getNode(shard, site));
+        deliveries =
+                new DeliveryCollector(context.node, context::sendControlMessage, health::getClusterView, context.relay);
         latencies = new LatencyCollector(context.node, context::sendControlMessage, health::getClusterView);
     }
 

@@ -122,7 +122,8 @@ class OperatorRoutesTest {
     }
 
     static List<Arguments> listOperatorRoutes() throws IOException {
-        List<Arguments> routes = new ArrayList<>(List.of(Arguments.of("GET", "/console/latency")));
+        List<Arguments> routes = new ArrayList<>(
+                List.of(Arguments.of("GET", "/console/latency"), Arguments.of("GET", "/console/participants")));
         try (InputStream input = Gateway.class.getResourceAsStream("/openapi.yaml")) {
             for (var entry : new YAMLMapper().readTree(input).get("paths").properties()) {
                 if (entry.getKey().matches("/v1/(backup|cluster).*")) {

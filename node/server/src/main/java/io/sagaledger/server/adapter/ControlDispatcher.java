@@ -3,6 +3,7 @@ package io.sagaledger.server.adapter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.access.OperatorTokenExchange;
+import io.sagaledger.server.console.DeliveryCollector;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.server.wire.ControlMessage;
@@ -20,7 +21,8 @@ public record ControlDispatcher(
         OperatorTokenExchange operatorTokens,
         LongConsumer logTimeObserver,
         RequestWindow requestWindow,
-        LatencyCollector latencies) {
+        LatencyCollector latencies,
+        DeliveryCollector deliveries) {
     private static final Logger LOG = LoggerFactory.getLogger(ControlDispatcher.class);
 
     void onFrame(int sourceNode, byte[] frame) {
@@ -50,6 +52,8 @@ public record ControlDispatcher(
             case LOG_LEAD_REPORT ->
                 logTimeObserver.accept(message.getLogLeadReport().getLogTimeMillis());
             case REQUEST_REPORT -> requestWindow.queueReport(message.getRequestReport());
+            case DELIVERY_QUERY -> deliveries.onQuery(sourceNode);
+            case DELIVERY_REPLY -> deliveries.onReply(sourceNode, message.getDeliveryReply());
             case LATENCY_QUERY -> latencies.onQuery(sourceNode);
             case LATENCY_REPLY -> latencies.onReply(sourceNode, message.getLatencyReply());
             case TYPE_NOT_SET ->

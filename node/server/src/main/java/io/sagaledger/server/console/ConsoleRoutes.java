@@ -16,6 +16,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The routes of the web console. Its files are public and hold no data; the page sends the operator token with each request. */
@@ -39,6 +40,7 @@ public final class ConsoleRoutes {
             "incidents",
             "keys",
             "main",
+            "participants",
             "plots",
             "search",
             "sites",
@@ -47,12 +49,19 @@ public final class ConsoleRoutes {
     private ConsoleRoutes() {}
 
     /** Reads the files now, because a route's handler must not block. */
-    public static List<ExtraRoute> createRoutes(LatencyCollector latencies, IncidentTimeline incidents) {
+    public static List<ExtraRoute> createRoutes(
+            LatencyCollector latencies, DeliveryCollector deliveries, IncidentTimeline incidents) {
         List<ExtraRoute> routes = new ArrayList<>();
         byte[] fractionDigits = formatFractionDigits();
         routes.add(createJsonRoute("/console/currencies", () -> fractionDigits));
         routes.add(createJsonRoute("/console/latency", latencies::collectHistograms));
         routes.add(createJsonRoute("/console/incidents", () -> incidents.formatJson(System.currentTimeMillis())));
+        // Formatting thousands of participants would delay the payments on the event loop.
+        routes.add(new ExtraRoute(
+                "GET",
+                "/console/participants",
+                Access.OPERATOR,
+                (_, _, _) -> CompletableFuture.supplyAsync(() -> HttpReply.ofJson(deliveries.collectParticipants()))));
         routes.add(createFileRoute("/console", "index.html", "text/html"));
         routes.add(createFileRoute("/console/", "index.html", "text/html"));
         routes.add(createFileRoute("/console/console.css", "console.css", "text/css"));

@@ -27,6 +27,9 @@
  *   end_ms: number | null, ongoing: boolean,
  *   owner_changes: {previous_owner: string, owner: string, shards: number[]}[]}} Incident
  * @typedef {{matches: {account: number, transfer_id: string}[], next_cursor: string | null}} KeyMatchPage
+ * @typedef {{name: string, delivery: "push" | "pull" | "none", streams: number,
+ *   state: "available" | "signed off" | "unreachable" | "suspended", totals: Record<string, number>}} Participant
+ * @typedef {{nodes: string[], participants: Participant[]}} ParticipantList
  * @typedef {{now_ms: number, incidents: Incident[]}} Timeline
  * @typedef {{control_shard: number, nodes: {id: string, host: string, api_port: number}[]}} ClusterMap
  */

@@ -7,11 +7,13 @@ import { getElement, getInput } from "./dom.js";
 import { formatError, setFractionDigits } from "./format.js";
 import { hasCurrentCounters, SampleHistory } from "./history.js";
 import { renderIncidents } from "./incidents.js";
+import { refreshParticipants, renderParticipants } from "./participants.js";
 import { renderPlots } from "./plots.js";
 import { runSearch } from "./search.js";
 import { renderSites, renderStaleStatus } from "./sites.js";
 
 const STATUS_INTERVAL_MILLIS = 500;
+const PARTICIPANTS_INTERVAL_MILLIS = 2000;
 const AUDIT_INTERVAL_MILLIS = 5000;
 const CLUSTER_MAP_INTERVAL_MILLIS = 10_000;
 const STALE_TIMEOUT_MILLIS = 1500;
@@ -105,6 +107,7 @@ async function signIn() {
   getElement("sign-out").hidden = false;
   startPolling(refreshStatus, STATUS_INTERVAL_MILLIS);
   startPolling(refreshClusterMap, CLUSTER_MAP_INTERVAL_MILLIS);
+  startPolling(refreshParticipants, PARTICIPANTS_INTERVAL_MILLIS);
   startPolling(refreshAudit, AUDIT_INTERVAL_MILLIS);
 }
 
@@ -128,6 +131,7 @@ getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   runSearch();
 });
+getElement("participant-filter").addEventListener("input", renderParticipants);
 getElement("sign-out").addEventListener("click", signOut);
 getElement("deep-audit").addEventListener("click", runDeepAudit);
 

@@ -22,7 +22,8 @@ class ControlDispatcherTest {
             new OperatorTokenExchange(0, () -> Settings.EMPTY, List::of, (_, message) -> outputs.add(message)),
             outputs::add,
             new RequestWindow(0),
-            new LatencyCollector(0, (_, message) -> outputs.add(message), () -> new ClusterView(true, List.of())));
+            new LatencyCollector(0, (_, message) -> outputs.add(message), () -> new ClusterView(true, List.of())),
+            null);
 
     @ParameterizedTest
     @ValueSource(strings = {EMPTY_FIELD_99, "ff"})
