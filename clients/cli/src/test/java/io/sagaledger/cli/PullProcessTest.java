@@ -40,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bank that pulls its credits' messages from real nodes. It declines the amount 13. */
-@Timeout(300)
+@Timeout(120)
 class PullProcessTest implements MessageHandler {
     private static final AtomicLong NEXT_PAYER = new AtomicLong(41_000);
     private static final long DECLINED_AMOUNT = 13;
