@@ -20,6 +20,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Positions, account lists, versions and usage](accounts-and-positions.md)
 - [What still grew with participants and holds](participants-and-hold-lists.md)
 - [Registering thousands of banks](bulk-settings.md)
+- [Pulling: the settings, the route and the client](pulling-clients.md)
 - [Delayed updates](delayed-updates.md)
 
 ## API and clients
