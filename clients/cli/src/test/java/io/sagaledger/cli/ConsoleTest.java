@@ -104,7 +104,7 @@ class ConsoleTest {
                 client.createToken("console-bank").join().token());
         signIn();
         browser.findElement("#participant-filter").sendKeys("Console-b");
-        browser.waitForText("#participants tbody", "^console-bankunreachablepull, 0 streams0–0000$");
+        browser.waitForText("#participants tbody", "^console-bankunreachablepull, 0 streams0––00000$");
 
         try (var bank = new SagaledgerClient(config)) {
             bank.openMessageConsumer(new PullingBank(
@@ -114,7 +114,7 @@ class ConsoleTest {
                 client.createTransfer(new NewTransfer("console-" + amount, 3090, 3091, amount))
                         .join();
             }
-            browser.waitForText("#participants tbody", "stream3[0-9]+ ms1200$");
+            browser.waitForText("#participants tbody", "stream3[0-9,]+ ms[0-9,]+ ms12000$");
 
             bank.setAvailability("console-bank", false).join();
             browser.waitForText("#participants tbody", "^console-banksigned off");

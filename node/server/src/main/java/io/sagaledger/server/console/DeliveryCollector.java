@@ -34,12 +34,24 @@ public final class DeliveryCollector {
     private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     private static final Map<String, ToLongFunction<DeliveryReply.Totals>> GETTERS_BY_FIELD = Map.of(
-            "requests", DeliveryReply.Totals::getRequestCount,
-            "answer_ms", DeliveryReply.Totals::getAnswerMillis,
-            "credited", DeliveryReply.Totals::getCreditedCount,
-            "declined", DeliveryReply.Totals::getDeclinedCount,
-            "expired", DeliveryReply.Totals::getExpiredCount,
-            "canceled", DeliveryReply.Totals::getCanceledCount);
+            "requests",
+            DeliveryReply.Totals::getRequestCount,
+            "answer_ms",
+            DeliveryReply.Totals::getAnswerMillis,
+            "verdicts",
+            DeliveryReply.Totals::getVerdictCount,
+            "verdict_ms",
+            DeliveryReply.Totals::getVerdictMillis,
+            "offline",
+            DeliveryReply.Totals::getOfflineCount,
+            "credited",
+            DeliveryReply.Totals::getCreditedCount,
+            "declined",
+            DeliveryReply.Totals::getDeclinedCount,
+            "expired",
+            DeliveryReply.Totals::getExpiredCount,
+            "canceled",
+            DeliveryReply.Totals::getCanceledCount);
 
     private record Sample(DeliveryReply reply, long arrivalNanos) {}
 
@@ -74,6 +86,9 @@ public final class DeliveryCollector {
                         .setParticipantId(participantId)
                         .setRequestCount(counters.getLineCount(LineKind.REQUEST))
                         .setAnswerMillis((long) (1_000 * counters.getAnswerSeconds()))
+                        .setVerdictCount(counters.getVerdictCount())
+                        .setVerdictMillis((long) (1_000 * counters.getVerdictSeconds()))
+                        .setOfflineCount(counters.getLineCount(LineKind.OFFLINE))
                         .setCreditedCount(counters.getLineCount(LineKind.CREDITED))
                         .setDeclinedCount(counters.getLineCount(LineKind.DECLINED))
                         .setExpiredCount(counters.getLineCount(LineKind.EXPIRED))

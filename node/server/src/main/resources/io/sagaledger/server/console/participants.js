@@ -7,16 +7,18 @@ import { formatError, formatInteger, UNKNOWN_VALUE } from "./format.js";
 
 const WINDOW_MILLIS = 60_000;
 const MAX_ROW_COUNT = 50;
-const OUTCOME_FIELDS = ["credited", "declined", "expired", "canceled"];
+const OUTCOME_FIELDS = ["credited", "declined", "expired", "offline", "canceled"];
 const HEADINGS = [
   "Name",
   "State",
   "Delivery",
   "Requests",
   "Answer time",
+  "Verdict time",
   "Credited",
   "Declined",
   "Expired",
+  "Offline",
   "Canceled",
 ];
 
@@ -84,16 +86,26 @@ export function renderParticipants() {
 /** @param {Participant} participant */
 function createRow(participant) {
   const { name, state, delivery, streams } = participant;
-  const requestCount = computeIncrease(participant, "requests");
-  const answerMillis = computeIncrease(participant, "answer_ms") / requestCount;
+
   return [
     name,
     createBadge(state === "available" ? "success" : state === "unreachable" ? "error" : "warning", state),
     delivery === "pull" ? `pull, ${streams} ${streams === 1 ? "stream" : "streams"}` : delivery,
-    formatInteger(requestCount),
-    requestCount === 0 ? UNKNOWN_VALUE : `${formatInteger(answerMillis)} ms`,
+    formatInteger(computeIncrease(participant, "requests")),
+    formatMeanTime(participant, "answer_ms", "requests"),
+    formatMeanTime(participant, "verdict_ms", "verdicts"),
     ...OUTCOME_FIELDS.map((field) => formatInteger(computeIncrease(participant, field))),
   ];
+}
+
+/**
+ * @param {Participant} participant
+ * @param {string} sumField
+ * @param {string} countField
+ */
+function formatMeanTime(participant, sumField, countField) {
+  const count = computeIncrease(participant, countField);
+  return count === 0 ? UNKNOWN_VALUE : `${formatInteger(computeIncrease(participant, sumField) / count)} ms`;
 }
 
 /**
