@@ -33,6 +33,7 @@ class RelayScenarioTest {
     @AfterEach
     void checkHistory() {
         endpoint.setReachableNodes(_ -> true);
+        endpoint.setRefusedLines(_ -> false);
         scenario.close();
     }
 
@@ -100,6 +101,21 @@ class RelayScenarioTest {
 
         assertThat(endpoint.getCalls()).hasSize(2 * payments.size()).doesNotHaveDuplicates();
         assertThat(endpoint.getPostCount()).isZero();
+    }
+
+    /** A relay merges the refused lines with those of the other owner in its site. */
+    @Test
+    void completesOtherPaymentsWhileTheBankRefusesEveryPostWithCertainLines() {
+        createBank(false);
+        endpoint.setRefusedLines(line -> line.task().amount() == 2);
+        List<Operation> payments = new ArrayList<>();
+        for (long payer : payers) {
+            scenario.submitRequest("s4n1", scenario.createTransfer(payer, payee, 2));
+            payments.addAll(submitPayments(8));
+        }
+
+        scenario.runUntil(() -> payments.stream().allMatch(Operation::isDone), 2 * SECOND);
+        assertThat(listTransfers(payments)).map(Response.Transfer::state).containsOnly(TransferState.COMPLETED);
     }
 
     private void createBank(boolean pull) {

@@ -18,7 +18,8 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.relay.LineEncoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,6 +30,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** Encodes the lines of one worker, and signs posts. */
 final class ApprovalCodec implements LineEncoder {
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
+    private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(ApprovalCodec::createMac);
 
     private static final byte[][] REQUEST_STARTS = Arrays.stream(ApprovalRole.values())
             .map(role -> encodeLineStart(role.getRequestType()))
@@ -133,15 +135,23 @@ final class ApprovalCodec implements LineEncoder {
                 .collect(Collectors.joining("", "t=" + timeSeconds, ""));
     }
 
+    private static Mac createMac() {
+        try {
+            return Mac.getInstance(SIGNATURE_ALGORITHM);
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
+        }
+    }
+
     private static String computeSignature(String secret, long timeSeconds, ByteBuf body) {
         try {
-            Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
+            Mac mac = MACS.get();
             mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), SIGNATURE_ALGORITHM));
             mac.update((timeSeconds + ".").getBytes(StandardCharsets.US_ASCII));
             mac.update(body.nioBuffer());
             return HexFormat.of().formatHex(mac.doFinal());
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
+        } catch (InvalidKeyException exception) {
+            throw new IllegalStateException(SIGNATURE_ALGORITHM + " refused a signing secret", exception);
         }
     }
 }

@@ -53,6 +53,7 @@ public final class ApprovalEndpoint {
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
     private double failureProbability;
     private Predicate<SimulatedNode> reachableNodes = _ -> true;
+    private Predicate<ApprovalBatch.Line> refusedLines = _ -> false;
     private boolean hasBeenUnreachable;
     private int postCount;
 
@@ -93,6 +94,11 @@ public final class ApprovalEndpoint {
     public void setReachableNodes(Predicate<SimulatedNode> filter) {
         reachableNodes = filter;
         hasBeenUnreachable = true;
+    }
+
+    /** Makes the service refuse each whole post that has a line of {@code filter}. */
+    public void setRefusedLines(Predicate<ApprovalBatch.Line> filter) {
+        refusedLines = filter;
     }
 
     public boolean hasBeenUnreachable() {
@@ -144,20 +150,27 @@ public final class ApprovalEndpoint {
             return new Post.Result(Post.Status.UNREACHABLE, Map.of());
         }
         postCount += post.isProbe() ? 0 : 1;
+        List<ApprovalBatch.Line> lines = StandardCharsets.US_ASCII
+                .decode(post.body())
+                .toString()
+                .lines()
+                .map(this::readLine)
+                .toList();
+        if (lines.stream().anyMatch(refusedLines)) {
+            return new Post.Result(Post.Status.REFUSED, Map.of());
+        }
         if (!drawFailure()) {
-            return new Post.Result(Post.Status.ANSWERED, decidePost(post));
+            return new Post.Result(Post.Status.ANSWERED, decideLines(lines));
         }
         if (random.nextBoolean()) {
-            decidePost(post);
+            decideLines(lines);
         }
         return new Post.Result(Post.Status.REFUSED, Map.of());
     }
 
-    private Map<TransferId, ApprovalBatch.Answer> decidePost(Post post) {
+    private Map<TransferId, ApprovalBatch.Answer> decideLines(List<ApprovalBatch.Line> lines) {
         Map<TransferId, ApprovalBatch.Answer> verdicts = new HashMap<>();
-        for (String text :
-                StandardCharsets.US_ASCII.decode(post.body()).toString().lines().toList()) {
-            ApprovalBatch.Line line = readLine(text);
+        for (ApprovalBatch.Line line : lines) {
             SubmitVerdict verdict = decideLine(line);
             if (!line.task().isNotice()) {
                 ApprovalBatch.Verdict answer = verdict == null
