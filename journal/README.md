@@ -14,6 +14,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The saga engine](saga-engine.md)
 - [State machine: tables, snapshots and apply cost](state-machine.md)
 - [The receiving bank's decision](payee-approval.md)
+- [Relays between owners and banks](relays.md)
 - [Transfer groups](transfer-groups.md)
 - [Transfer fields, refunded amounts and hold notices](transfer-fields.md)
 - [The operator's and the participant's controls](account-controls.md)
@@ -77,6 +78,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Denying a quota only when it is used up](quota-denials.md)
 - [Bounded work and disk use per request](bounded-requests.md)
 - [Floods and full volumes on a running cluster](resource-exhaustion.md)
+- [One budget of file descriptors](descriptor-budget.md)
 - [One memory budget for the gateway](memory-budget.md)
 - [One memory plan](memory-plan.md)
 - [The memory of waiting snapshots](snapshot-memory.md)

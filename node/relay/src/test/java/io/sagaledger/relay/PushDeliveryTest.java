@@ -157,6 +157,20 @@ class PushDeliveryTest {
     }
 
     @Test
+    void leavesAPostOneSecondToConnect() {
+        RelayCluster.Node relay = cluster.nodes.get(findRelay());
+        relay.isPaused = true;
+        cluster.sendRequest(relay.id == 0 ? 5 : 0, BANK);
+        cluster.runFor(950);
+        relay.isPaused = false;
+        cluster.runFor(1);
+
+        assertThat(posts).hasSize(2);
+        assertThat(posts.getLast().post().writeDeadlineNanos() - relay.getNanoTime())
+                .isBetween(1_000_000_000L, 1_050_000_000L);
+    }
+
+    @Test
     void waitsForTheSettingsOfTheOwner() {
         RelayCluster.Node relay = cluster.nodes.get(findRelay());
         var oldSettings = relay.settings;

@@ -64,7 +64,7 @@ public final class NodeThreads {
                 cycleInterval::getNanos, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
         placement = new Actor<>();
         relay = new Actor<>();
-        relayThread = new ActorThread(relay, createThreadFactory("relay"), RELAY_INTERVAL_NANOS);
+        relayThread = new ActorThread(relay, createThreadFactory("approval-relay"), RELAY_INTERVAL_NANOS);
         placementThread = new ActorThread(placement, createThreadFactory("placement"));
         walPool = createPool("wal", 1);
         wal = cycles.trackSyncs(walPool);

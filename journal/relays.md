@@ -1,0 +1,43 @@
+# Relays between owners and banks
+
+## Problem
+
+Each worker posted to each endpoint by itself, and visited every endpoint's queue in each cycle. With 1,024 banks a post had one line, on one thread per node, and half of the payments expired at 30,000/s.
+After 1 s every line was posted again on a new connection, so an endpoint that takes 1.2 s doubled the work.
+
+## Design
+
+[Architecture](../docs/architecture.md#relays) describes it. The alternatives in this table were argued, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where do retries live? | At the owner. A relay stores nothing and needs no flow control beyond dropping. | At the relay, which would make the search for a refused line once per site instead of once per worker. But it would hold 65,536 notices per shard and endpoint, and need lease renewals for P7. |
+| How does an owner tell a slow bank from a lost frame? | The relay lists each open frame with its count of open batches, five times per second. One timeout covers a lost frame, a lost result and a lost relay. | A timer per batch repeats the lines of every open post. Without the count, a lost result would wait for the silent bank that shares its frame. |
+| How old is a line? | The owner stamps the frame with a lower bound of the relay's monotonic clock, from the best of 8 heartbeats. | The time of arrival misses the seconds in the socket of a paused relay. The cluster's time can jump. |
+| How long does a post wait? | 10 ms plus 2 ms per open post. Beyond 1,000 posts per second and core, endpoints take turns, for at most 400 ms. | A fixed delay: 2,048 endpoints with 17 lines/s each per site would merge 2 lines in 50 ms. |
+| Who notices that a bank is back? | One probe per site and second, which only connects. | Failing lines, which reach each site too seldom to keep "every site for 5 s" true. |
+| Where does a verdict's time come from? | The payee's notice carries it, from the steps' stamps. | The relay's own clock: pulled and pending requests are answered through the API. |
+
+## What merging could have broken
+
+- A response line names no epoch. If a deposed owner's request and its successor's shared a post, one verdict would answer both. A post therefore has one epoch per shard.
+- A call that failed alone counts as the cause. In a merged post, a batch of one line is not alone, so that failure has its own code.
+- Inherited notices must stay apart from requests. Posting each batch alone would cost banks times workers after a takeover, so they merge among themselves.
+
+## Results
+
+The reproducers of F13, F28, F53 and F66 pass, in one run each on a host with a load average of about 100.
+
+## Wrong guesses
+
+- **A healthy relay has current settings.** A relay holds back lines until it has the owner's settings. In 5 of 150 simulated seeds notices never arrived; the one that was traced had a relay without replicas, which the simulator
+  never gives settings. Heartbeats now carry the version, and owners skip a relay that is 1 s behind.
+- **A new lane needs only a constant.** Sessions had queues for 8 lanes, and the relay's was the ninth, so each heartbeat ended its connection. The process tests that ran before the commit passed, because they reconnect at once on loopback.
+  A cluster with WAN delays had no quorum. `LaneTest` now compares the two numbers.
+
+## Limits
+
+- A post costs about 50 µs of a node's CPU. Small banks have too few lines per site to merge without delay, so with thousands of equally small banks a payment waits up to 400 ms per approval. Pulling has no such wait.
+- The parts of refused posts are still posted per worker, so an endpoint that answers 500 to everything costs a post per worker every 2 s.
+- An endpoint that accepts connections and stays silent is not offline, because it may answer within 10 s.
+- A line to the payer's bank has no `payee_participant` until the saga has reached the payee.
