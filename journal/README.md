@@ -28,6 +28,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [HTTP gateway](gateway.md)
 - [Event cursors that never skip](event-cursors.md)
+- [One event feed per node](event-feed.md)
 - [Statements by time, and exports](statements-and-exports.md)
 - [Batches behind reverse proxies](reverse-proxies.md)
 - [Failover of clients, proxies and approval posts](outgoing-connections.md)

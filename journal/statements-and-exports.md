@@ -27,6 +27,14 @@ Storing the counterparty would take about 6.5 B per transfer (calculated), and t
 reads them from the transfers instead, which also works for old entries. The fee is defined as a part of the entry's amount, so an entry reads the
 same before and after a partial capture. The price is a lookup per credit, so exports of many accounts make it only on request.
 
+### The cost of a page
+
+A page of 1,000 entries of an ordinary account has about a third each of hold, settle and credit entries. It read one window of 14 kB per entry, and looked up the transfer of every hold and credit entry. On a loaded host
+that took 13 ms of the read threads, over half of it in the lookups. A hold entry now takes its details from the settle entry on its page if their amounts are equal, which removes half of the lookups. The time saved was not measured.
+
+Reading at most 1 MB for such a page is not possible in this layout. With 333 accounts per shard, nearly every block has an entry of each account, and even one disk page of 4 kB per entry is 4 MB (calculated). It needs
+history that is clustered by account, with the counterparty and reference in each credit entry. Both write more bytes per transfer, so neither was built.
+
 ## Export
 
 | Option | Decision |

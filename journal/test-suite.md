@@ -26,6 +26,11 @@ last test job ended after 568 s. Three tests failed, so the number is six again,
 | `BackupRepairTest.uploadsABaseIfNoLogObjectOfAShardIsReadable` | No new base within 200 s | Not traced |
 | `StaleUpdateTest.refusesUpdatesThatWereInSocketsOrTheAcceptQueueDuringAPause` | A batch line got 200 instead of 503. | Not traced. The test does not wait until its client has written that line before the pause ends. |
 
+That run took 210 minutes of CPU time, so 32 cores need at least 6.6 minutes. One JVM of `clients/cli` with its nodes takes about five cores. Limiting the nodes to the first compiler tier
+saved 22% of that (308 instead of 396 s, for three classes in one run each), and was rejected because the process tests would no longer run the optimized code.
+
+The first script also reported a passing job as failed, because the shell forgets the status of a job that `jobs` has listed as ended. Each job now leaves a file when it passes.
+
 The longest classes of that run were `DistributionIT` (439 s), `ForcedRecoveryScenarioTest` (325), `BackupRepairTest` (291), `BenchProcessTest` (272) and `PaymentRulesTest` (270).
 
 ## Tests that failed only on a slow host

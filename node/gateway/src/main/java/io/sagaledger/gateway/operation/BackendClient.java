@@ -22,7 +22,7 @@ public final class BackendClient implements RequestSubmitter {
     private static final long SCAN_NANOS_PER_RECORD = 100;
 
     /** The same for a scan that decodes only the participant columns. */
-    private static final long COLUMN_SCAN_NANOS_PER_RECORD = 20;
+    private static final long COLUMN_SCAN_NANOS_PER_RECORD = 60;
 
     private final RequestChannel channel;
     private final ParticipantQueues queues;
