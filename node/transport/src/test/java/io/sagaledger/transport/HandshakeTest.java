@@ -47,6 +47,7 @@ class HandshakeTest {
                         "HEARTBEAT=4",
                         "LOAD_REPORT=5",
                         "PLACEMENT=6",
-                        "RECOVERY=7");
+                        "RECOVERY=7",
+                        "RELAY=8");
     }
 }
