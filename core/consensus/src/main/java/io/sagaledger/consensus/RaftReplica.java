@@ -25,6 +25,8 @@ final class RaftReplica {
     /** Present exactly while the replica is recovering. */
     private @Nullable Recovery recovery;
 
+    private boolean publicationNeeded;
+
     RaftReplica(RaftState state, LogPosition checkpoint) {
         this.node = state.node;
         this.state = state;
@@ -43,11 +45,19 @@ final class RaftReplica {
     }
 
     private void requestFlush() {
+        publicationNeeded = true;
+        requestReplication();
+    }
+
+    /** Requests a flush for entries and acknowledgements. Their effect on the health can wait for the next tick. */
+    private void requestReplication() {
         node.unflushedGroups.set(state.group);
     }
 
     void onEnvelope(int site, Envelope envelope) {
-        requestFlush();
+        requestReplication();
+        publicationNeeded |=
+                !(envelope.message() instanceof Message.Append || envelope.message() instanceof Message.Ack);
         // The summaries bring both sides to one generation, or fence the older one. Until then their logs are not
         // comparable.
         if (state.generations.isFenced()
@@ -236,6 +246,7 @@ final class RaftReplica {
 
     private void finishRecovery() {
         recovery = null;
+        publicationNeeded = true;
         // An earlier incarnation may have voted in any term up to this one. A vote for the local site abstains.
         state.setTermAndVote(state.getTerm(), node.site);
         state.setDiskState(DiskState.INTACT);
@@ -281,7 +292,10 @@ final class RaftReplica {
             }
         }
         responder.sendSlices();
-        publisher.publishChanges(leadership);
+        if (publicationNeeded || !publisher.hasCurrentRaftState()) {
+            publicationNeeded = false;
+            publisher.publishChanges(leadership);
+        }
         delivery.deliverEntries(monitor::getDeliveryWindowBytes);
         if (recovery == null && !delivery.isAwaitingSnapshot()) {
             reads.releaseBarriers(delivery.getDelivered());
@@ -290,14 +304,14 @@ final class RaftReplica {
 
     void proposeEntry(long term, byte[] payload) {
         if (leadership != null && term == state.getTerm()) {
-            requestFlush();
+            requestReplication();
             leadership.appendPayload(payload);
         }
     }
 
     void onApplied(long index) {
         if (delivery.getDelivered().index() < state.getCommitIndex()) {
-            requestFlush();
+            requestReplication();
         }
         delivery.onApplied(index);
     }

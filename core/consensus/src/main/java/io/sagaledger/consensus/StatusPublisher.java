@@ -67,6 +67,16 @@ final class StatusPublisher {
                 state.members.getSiteMask(Health::canServe) | (health.canServe() ? localSiteMask : 0));
     }
 
+    /** Returns whether the summary is current, apart from the health and the connections, which change with time. */
+    boolean hasCurrentRaftState() {
+        return summary.term() == state.getTerm()
+                && summary.role() == state.getRole()
+                && summary.supportsLeader() == (followerLease.getLeaderSite() != NodeIds.NONE)
+                && summary.releasedTerm() == followerLease.getReleasedTerm()
+                && summary.incarnations().equals(state.getIncarnations())
+                && summary.lineage().equals(state.generations.getLineage());
+    }
+
     void publishChanges(@Nullable Leadership leadership) {
         ReplicaSummary currentSummary = createSummary();
         if (!currentSummary.equals(summary)) {
