@@ -1,5 +1,6 @@
 package io.sagaledger.replica.host;
 
+import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Call;
@@ -20,6 +21,12 @@ final class ReplicaTable implements LocalReplicas {
     /** The shards that have moved away from this node, or have moved to it and not had a quorum since. */
     private final BitSet movingShards = new BitSet();
 
+    /** The router tests these for every call, which must not read every replica. */
+    private final BitSet quorumShards = new BitSet();
+
+    private final BitSet undegradedShards = new BitSet();
+    private final BitSet stationaryShards = new BitSet();
+
     ReplicaTable(int groupCount, ReplyDispatcher replies) {
         this.replies = replies;
         replicasByShard = new ShardReplica[groupCount];
@@ -28,6 +35,7 @@ final class ReplicaTable implements LocalReplicas {
     void add(ShardReplica replica) {
         replicasByShard[replica.getShard()] = replica;
         replicas.add(replica);
+        stationaryShards.set(replica.getShard(), !movingShards.get(replica.getShard()));
     }
 
     void remove(int shard) {
@@ -35,6 +43,9 @@ final class ReplicaTable implements LocalReplicas {
         if (replica != null) {
             replicasByShard[shard] = null;
             replicas.remove(replica);
+            quorumShards.clear(shard);
+            undegradedShards.clear(shard);
+            stationaryShards.clear(shard);
             replica.close();
         }
     }
@@ -78,19 +89,22 @@ final class ReplicaTable implements LocalReplicas {
 
     void setMoving(int shard, boolean moving) {
         movingShards.set(shard, moving);
+        stationaryShards.set(shard, !moving && findReplica(shard) != null);
+    }
+
+    void setStatus(int shard, GroupStatus status) {
+        ShardReplica replica = findReplica(shard);
+        if (replica != null) {
+            quorumShards.set(shard, status.hasQuorum());
+            undegradedShards.set(shard, status.health().compareTo(Health.DEGRADED) < 0);
+            replica.onStatusChanged(status);
+        }
     }
 
     /** A moving replica does not show that the node is cut off, because its peers may not yet, or no longer, send to this node. */
     @Override
     public boolean hasQuorum() {
-        boolean cutOff = false;
-        for (ShardReplica replica : replicas) {
-            if (replica.getGroupStatus().hasQuorum()) {
-                return true;
-            }
-            cutOff |= !movingShards.get(replica.getShard());
-        }
-        return !cutOff;
+        return !quorumShards.isEmpty() || stationaryShards.isEmpty();
     }
 
     @Override
@@ -100,11 +114,6 @@ final class ReplicaTable implements LocalReplicas {
 
     @Override
     public boolean isDegraded() {
-        for (ShardReplica replica : replicas) {
-            if (replica.getGroupStatus().health().compareTo(Health.DEGRADED) < 0) {
-                return false;
-            }
-        }
-        return !replicas.isEmpty();
+        return undegradedShards.isEmpty() && !replicas.isEmpty();
     }
 }

@@ -100,12 +100,14 @@ public final class ShardHost implements ConsensusListener {
     public void addReplica(int shard, ShardStore store) {
         replicas.add(
                 new ShardReplica(context, shard, store, router, replies, endpoints, installations, decoder, channels));
+        context.setReplicaCount(replicas.getAll().size());
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */
     public void removeReplica(int shard) {
         replicas.remove(shard);
         channels.removeReplica(shard);
+        context.setReplicaCount(replicas.getAll().size());
     }
 
     public void setTopology(Topology topology) {
@@ -341,7 +343,7 @@ public final class ShardHost implements ConsensusListener {
         if (status.hasQuorum() && isLocalShard(context.getTopology(), group)) {
             replicas.setMoving(group, false);
         }
-        replicas.runIfPresent(group, replica -> replica.onStatusChanged(status));
+        replicas.setStatus(group, status);
     }
 
     @Override

@@ -301,7 +301,7 @@ final class Owner implements CallOwner, ChannelProposer {
         if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
             proposeEntry();
             // All shards of a worker propose at the same instants, so that they share frames and fsyncs.
-            long intervalNanos = Math.max(1, context.getConfig().entryIntervalNanos());
+            long intervalNanos = context.getEntryIntervalNanos();
             nextProposalNanos = (Math.floorDiv(context.getNowNanos(), intervalNanos) + 1) * intervalNanos;
         }
         if (!hasWork()) {

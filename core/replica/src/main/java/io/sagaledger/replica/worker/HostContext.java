@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the components of one shard worker share: configuration, time and links to other workers. */
 public final class HostContext {
+    /** An entry has a fixed cost on each replica, so the shards of a worker together apply at most 12,500 entries per second that are not full. */
+    private static final long ENTRY_INTERVAL_NANOS_PER_REPLICA = 80_000;
+
+    private static final long MAX_SCALED_ENTRY_INTERVAL_NANOS = 30_000_000;
+
     private final HostConfig config;
     private final MachineProtocol protocol;
     private final HostEnvironment environment;
@@ -23,6 +28,7 @@ public final class HostContext {
     private final List<PeerLink> linksToSend = new ArrayList<>();
     private @Nullable PeerLink[] linksByAddress = new PeerLink[0];
     private Topology topology;
+    private int replicaCount;
     private long nowNanos;
     private long clusterTimeOffsetMillis;
     private long lastUniqueId;
@@ -60,6 +66,17 @@ public final class HostContext {
 
     public void setTopology(Topology topology) {
         this.topology = topology;
+    }
+
+    public void setReplicaCount(int replicaCount) {
+        this.replicaCount = replicaCount;
+    }
+
+    /** Returns the least time between two entries of a shard, unless the first is full. */
+    public long getEntryIntervalNanos() {
+        return Math.max(
+                config.entryIntervalNanos(),
+                Math.clamp(replicaCount * ENTRY_INTERVAL_NANOS_PER_REPLICA, 1, MAX_SCALED_ENTRY_INTERVAL_NANOS));
     }
 
     public int getSite() {
