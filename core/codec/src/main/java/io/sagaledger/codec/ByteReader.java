@@ -152,6 +152,7 @@ public final class ByteReader {
     }
 
     /** Like {@link #readSlice()}, but makes {@code target} that reader. */
+    @SuppressWarnings("ReferenceEquality")
     public void readSlice(ByteReader target) {
         int length = readVarInt();
         target.position = skipBytes(length);
