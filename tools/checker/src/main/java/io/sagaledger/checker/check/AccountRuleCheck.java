@@ -92,9 +92,11 @@ final class AccountRuleCheck implements Check {
     /** A retry changes nothing if an earlier attempt with its key took effect. */
     private static long findFirstAttemptMicros(History history, Call update) {
         Request request = update.request();
+        if (request.key().isEmpty()) {
+            return update.startMicros();
+        }
         return history.calls.stream()
-                .filter(call -> !request.key().isEmpty()
-                        && call.mayHaveEffect()
+                .filter(call -> call.mayHaveEffect()
                         && call.request().operation() == request.operation()
                         && call.request().toScopedKey().equals(request.toScopedKey()))
                 .mapToLong(Call::startMicros)

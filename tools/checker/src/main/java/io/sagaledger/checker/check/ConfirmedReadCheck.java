@@ -6,11 +6,11 @@ import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Transfer;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedCollection;
 import java.util.Set;
 
 /** P6: a confirmed read is at least as new as every response, from any site, that arrived before it started. */
@@ -29,6 +29,9 @@ final class ConfirmedReadCheck implements Check {
         for (long account : history.setup.listAccounts()) {
             HighWaterMarks<Long> sequences = collectSequences(history, account);
             for (Call call : confirmedCalls) {
+                if (call.request().account() != account && call.request().operation() != Operation.GET_ACCOUNTS) {
+                    continue;
+                }
                 long minimum = sequences.getMarkBefore(account, call.startMicros());
                 findSequence(call, account)
                         .ifPresent(sequence -> violations.requireThat(
@@ -43,7 +46,9 @@ final class ConfirmedReadCheck implements Check {
                             history,
                             call,
                             account,
-                            history.getFinalEntries(account).tailMap(minimum).values(),
+                            history.getFinalEntries(account)
+                                    .tailMap(minimum, true)
+                                    .sequencedValues(),
                             violations);
                 }
             }
@@ -52,11 +57,11 @@ final class ConfirmedReadCheck implements Check {
 
     /** A cut has no sequence, and omits from held what is already credited, so it is matched by value. */
     private static void checkCut(
-            History history, Call call, long accountId, Collection<Entry> candidates, Violations violations) {
+            History history, Call call, long accountId, SequencedCollection<Entry> candidates, Violations violations) {
         for (Result.Account account : call.result().accounts()) {
             if (account.id() == accountId) {
                 violations.requireThat(
-                        matchesAnyEntry(history, call, account, List.copyOf(candidates)),
+                        matchesAnyEntry(history, call, account, candidates),
                         "a cut matches no current entry",
                         call,
                         account);
@@ -65,17 +70,20 @@ final class ConfirmedReadCheck implements Check {
     }
 
     /** The balance can include later credits of groups that had started, which the cut counts from their commit. */
-    private static boolean matchesAnyEntry(History history, Call cut, Result.Account account, List<Entry> entries) {
+    private static boolean matchesAnyEntry(
+            History history, Call cut, Result.Account account, SequencedCollection<Entry> entries) {
+        // Most cuts equal one of the first entries, which the search below would reach last.
+        if (entries.stream()
+                .anyMatch(entry -> entry.balance() == account.balance() && entry.held() >= account.held())) {
+            return true;
+        }
         Set<Long> laterCreditSums = new HashSet<>(Set.of(0L));
         for (Entry entry : entries.reversed()) {
             if (laterCreditSums.contains(account.balance() - entry.balance()) && entry.held() >= account.held()) {
                 return true;
             }
             Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
-            if (credited != null
-                    && credited.groupId() != null
-                    && history.listAttempts(credited.toScopedKey()).stream()
-                            .anyMatch(attempt -> attempt.startMicros() <= cut.endMicros())) {
+            if (credited != null && credited.groupId() != null && history.wasAttemptedBy(credited, cut.endMicros())) {
                 laterCreditSums.addAll(laterCreditSums.stream()
                         .map(sum -> sum + entry.amount())
                         .toList());

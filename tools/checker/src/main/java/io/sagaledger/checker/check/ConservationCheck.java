@@ -82,8 +82,7 @@ final class ConservationCheck implements Check {
                 if (history.findAcknowledgedMicros(transfer.id()) < audit.startMicros()) {
                     minimum += amount;
                     maximum += amount;
-                } else if (history.listAttempts(transfer.toScopedKey()).stream()
-                        .anyMatch(attempt -> attempt.startMicros() <= audit.endMicros())) {
+                } else if (history.wasAttemptedBy(transfer, audit.endMicros())) {
                     minimum += Math.min(amount, 0);
                     maximum += Math.max(amount, 0);
                 }

@@ -47,6 +47,7 @@ final class FencingCheck implements Check {
             for (Transfer transfer : history.finalTransfers.values()) {
                 violations.requireThat(
                         transfer.steps().stream()
+                                .filter(step -> fault.minoritySites().contains(step.site()))
                                 .noneMatch(step -> isWithoutLease(fault, step.site(), step.parseTimeMicros())),
                         "a minority site executed a step",
                         transfer,

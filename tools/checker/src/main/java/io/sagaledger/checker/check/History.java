@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -43,6 +44,8 @@ final class History {
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
     private final Map<ScopedKey, List<Call>> attemptsByKey;
     private final Map<String, List<Call>> callsByTransferId;
+    private final Map<String, OptionalLong> firstAttemptMicros = new HashMap<>();
+    private final Map<Operation, List<Call>> successesByOperation;
     private final Map<String, Long> acknowledgedMicros = new HashMap<>();
     private final Map<String, Long> terminalMicros = new HashMap<>();
 
@@ -67,6 +70,9 @@ final class History {
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         callsByTransferId = calls.stream()
                 .collect(Collectors.groupingBy(call -> call.request().transferId()));
+        successesByOperation = calls.stream()
+                .filter(Call::hasSucceeded)
+                .collect(Collectors.groupingBy(call -> call.request().operation()));
         calls.stream().filter(Call::finalRead).forEach(this::addFinalState);
         forEachObservation((call, transfer) -> {
             acknowledgedMicros.putIfAbsent(transfer.id(), call.endMicros());
@@ -124,6 +130,21 @@ final class History {
         return attemptsByKey.getOrDefault(key, List.of());
     }
 
+    /** Returns when the first request with the key of {@code transfer}, which is one of {@link #finalTransfers}, was sent. */
+    OptionalLong findFirstAttemptMicros(Transfer transfer) {
+        return firstAttemptMicros.computeIfAbsent(
+                transfer.id(),
+                _ -> listAttempts(transfer.toScopedKey()).stream()
+                        .mapToLong(Call::startMicros)
+                        .min());
+    }
+
+    /** Returns whether a request with the key of {@code transfer} was sent at or before {@code timeMicros}. */
+    boolean wasAttemptedBy(Transfer transfer, long timeMicros) {
+        OptionalLong attemptMicros = findFirstAttemptMicros(transfer);
+        return attemptMicros.isPresent() && attemptMicros.getAsLong() <= timeMicros;
+    }
+
     /** Returns when a response first showed the transfer, or {@link Long#MAX_VALUE}. */
     long findAcknowledgedMicros(String transferId) {
         return acknowledgedMicros.getOrDefault(transferId, Long.MAX_VALUE);
@@ -156,9 +177,7 @@ final class History {
     }
 
     List<Call> listSuccesses(Operation operation) {
-        return calls.stream()
-                .filter(call -> call.hasSucceeded() && call.request().operation() == operation)
-                .toList();
+        return successesByOperation.getOrDefault(operation, List.of());
     }
 
     List<Call> listFinalReads(String site, Operation operation) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 final class PositionCheck implements Check {
     /** One total of one bank in one currency, and the amounts that it must sum. */
     private record Total(
-            Caller bank, String currency, ToLongFunction<Result.Position> column, List<FeeCheck.Movement> movements) {}
+            Caller bank, String currency, ToLongFunction<Result.Position> column, MovementTotals movements) {}
 
     @Override
     public String getName() {
@@ -54,17 +54,17 @@ final class PositionCheck implements Check {
                         bank,
                         group.currency(),
                         Result.Position::sent,
-                        FeeCheck.listMovements(history, sent, Transfer::capturedAmount)),
+                        new MovementTotals(history, sent, Transfer::capturedAmount)),
                 new Total(
                         bank,
                         group.currency(),
                         Result.Position::received,
-                        FeeCheck.listMovements(history, received, Transfer::capturedAmount)),
+                        new MovementTotals(history, received, Transfer::capturedAmount)),
                 new Total(
                         bank,
                         group.currency(),
                         Result.Position::fees,
-                        FeeCheck.listMovements(history, sent, Transfer::fee)));
+                        new MovementTotals(history, sent, Transfer::fee)));
     }
 
     private static void checkTotal(Call read, Total total, Violations violations) {
@@ -78,8 +78,8 @@ final class PositionCheck implements Check {
             return;
         }
         // Every transfer has ended before a final read, even one that no response has shown yet.
-        long minimum = FeeCheck.sumEnded(total.movements(), read.finalRead() ? Long.MAX_VALUE : read.startMicros());
-        long maximum = FeeCheck.sumStarted(total.movements(), read.endMicros());
+        long minimum = total.movements().sumEnded(read.finalRead() ? Long.MAX_VALUE : read.startMicros());
+        long maximum = total.movements().sumStarted(read.endMicros());
         violations.requireThat(
                 amount >= minimum && amount <= maximum,
                 "a position is outside its bounds",

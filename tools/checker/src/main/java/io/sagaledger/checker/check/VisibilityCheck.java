@@ -9,6 +9,7 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Transfer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 /** A participant sees a transfer, by id, in events and in the list of holds, exactly if it is the payer's or the transfer has reached it. */
 final class VisibilityCheck implements Check {
     private record Viewer(String transferId, Caller caller) {}
+
+    private record DecidedHold(Transfer hold, long decisionMicros) {}
 
     @Override
     public String getName() {
@@ -36,6 +39,10 @@ final class VisibilityCheck implements Check {
                 transfer));
         history.recordedCalls.forEach(call -> checkKeys(call, violations));
         Map<Viewer, Long> visibleMicros = collectVisibleTimes(history);
+        List<DecidedHold> decidedHolds = history.finalTransfers.values().stream()
+                .filter(VisibilityCheck::isDecided)
+                .map(hold -> new DecidedHold(hold, history.findFirstDecisionMicros(hold)))
+                .toList();
         for (Call call : history.calls) {
             Request request = call.request();
             Predicate<String> wasVisible = id ->
@@ -47,7 +54,7 @@ final class VisibilityCheck implements Check {
                         call,
                         request);
             } else if (request.operation() == Operation.LIST_HOLDS && call.hasSucceeded()) {
-                checkHoldList(history, call, wasVisible, violations);
+                checkHoldList(history, call, wasVisible, decidedHolds, violations);
             }
         }
     }
@@ -93,7 +100,12 @@ final class VisibilityCheck implements Check {
         return visibleMicros;
     }
 
-    private static void checkHoldList(History history, Call call, Predicate<String> wasVisible, Violations violations) {
+    private static void checkHoldList(
+            History history,
+            Call call,
+            Predicate<String> wasVisible,
+            List<DecidedHold> decidedHolds,
+            Violations violations) {
         Set<String> listedIds = new HashSet<>();
         for (Transfer hold : call.result().transfers()) {
             violations.requireThat(
@@ -105,18 +117,21 @@ final class VisibilityCheck implements Check {
                     call,
                     hold);
         }
-        for (Transfer hold : history.finalTransfers.values()) {
-            boolean decided = hold.findStep("accept").isPresent()
-                    || "rejected".equals(hold.reason())
-                    || "voided".equals(hold.reason());
-            if (decided
+        for (DecidedHold decided : decidedHolds) {
+            Transfer hold = decided.hold();
+            if (decided.decisionMicros() > call.endMicros()
                     && matchesQuery(hold, call.request())
-                    && wasVisible.test(hold.id())
-                    && history.findFirstDecisionMicros(hold) > call.endMicros()) {
+                    && wasVisible.test(hold.id())) {
                 violations.requireThat(
                         listedIds.contains(hold.id()), "a list omits an open hold", call, call.request(), hold);
             }
         }
+    }
+
+    private static boolean isDecided(Transfer hold) {
+        return hold.findStep("accept").isPresent()
+                || "rejected".equals(hold.reason())
+                || "voided".equals(hold.reason());
     }
 
     private static boolean matchesQuery(Transfer transfer, Request query) {
