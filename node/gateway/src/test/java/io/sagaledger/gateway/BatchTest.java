@@ -10,6 +10,7 @@ import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.WorkClass;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -134,7 +135,7 @@ class BatchTest extends GatewayTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "x-UTF-16LE-BOM", "UTF-32LE"})
-    void namesTheEncodingOfABodyThatIsNotUtf8(String charset) throws Exception {
+    void namesTheEncodingOfABodyThatIsNotUtf8(Charset charset) throws Exception {
         for (String route : List.of("POST /v1/batch", "POST /v1/transfers")) {
             Reply reply = sendRequest(buildRequest(FakeBackend.PAYER_TOKEN, route, "")
                     .POST(BodyPublishers.ofByteArray(toJson(READ_LINE).getBytes(charset))));

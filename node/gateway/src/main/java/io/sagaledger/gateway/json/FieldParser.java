@@ -77,7 +77,7 @@ public final class FieldParser {
 
     /** Returns whether JSON that starts with these bytes is in UTF-16 or UTF-32, with or without a byte order mark. */
     public static boolean startsWideEncoding(byte first, byte second) {
-        char mark = (char) (first << 8 | second & 0xFF);
+        char mark = (char) ((first << 8) | (second & 0xFF));
         return first == 0 || second == 0 || mark == 0xFEFF || mark == 0xFFFE;
     }
 
