@@ -44,7 +44,7 @@ The alternatives in this section were rejected by reasoning, and not built.
 after 125 s, during their checks, and the generator was 8 to 16 s behind in them; their figures are sampled progress lines.
 
 Even at 200/s with 50 banks, on a shared host, the latency beyond the bank's delay had a p50 of about 510 ms and a p99 of about 700. A transfer learns only from the payee's shard that it
-needs an approval, so it has five dependent commits. No saving of CPU time brings that below 500 ms.
+needs an approval, so it has [six dependent commits](payee-approval.md). No saving of CPU time brings that below 500 ms.
 
 ## What went wrong in the generator
 

@@ -23,6 +23,9 @@ public final class ResourceMonitor {
     /** The category of the files that grow with the retained transfers. */
     public static final String RETAINED = "retained";
 
+    /** Counting 10,000 descriptors takes about 60 ms. */
+    private static final int SAMPLES_PER_DESCRIPTOR_COUNT = 5;
+
     /** CPU times and written bytes are cumulative since the first sample. */
     public record Sample(
             long nodeCpuNanos,
@@ -51,10 +54,13 @@ public final class ResourceMonitor {
 
     /** Called at the start of each second of the run. */
     public void recordSample() throws IOException {
+        Sample sample;
         try {
-            peakDescriptorPercent = Math.max(peakDescriptorPercent, (int)
-                    (100 * ProcessCounters.countOwnDescriptors() / ProcessCounters.getDescriptorLimit()));
-            samples.add(readSample());
+            sample = readSample();
+            if (samples.size() % SAMPLES_PER_DESCRIPTOR_COUNT == 0) {
+                peakDescriptorPercent = Math.max(peakDescriptorPercent, (int)
+                        (100 * ProcessCounters.countOwnDescriptors() / ProcessCounters.getDescriptorLimit()));
+            }
         } catch (IOException exception) {
             // Without a free descriptor no file can be read. The verdict says so, and the counters catch up in a later
             // sample.
@@ -62,8 +68,9 @@ public final class ResourceMonitor {
                 throw exception;
             }
             peakDescriptorPercent = 100;
-            samples.add(samples.getLast());
+            sample = samples.getLast();
         }
+        samples.add(sample);
     }
 
     private Sample readSample() throws IOException {

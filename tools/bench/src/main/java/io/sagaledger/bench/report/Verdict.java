@@ -20,7 +20,7 @@ public record Verdict(Outcome outcome, List<String> reasons) {
     /** A tenth of the usual p99 target. The generator's own delay is normally its tick of 2 ms. */
     static final double MAX_SEND_LAG_MILLIS = 50;
 
-    /** The count is sampled once per second, so the limit may have been reached in between. */
+    /** The count is only sampled, so the limit may have been reached in between. */
     private static final int MAX_DESCRIPTOR_PERCENT = 95;
 
     public enum Outcome {
