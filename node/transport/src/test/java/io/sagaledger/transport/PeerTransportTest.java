@@ -86,6 +86,41 @@ class PeerTransportTest {
         assertThat(acceptor.isConnected(DIALER)).isFalse();
     }
 
+    @Test
+    void separatesTheFramesOfAnotherRecovery() throws Exception {
+        var otherLanes = new LinkedBlockingQueue<Lane>();
+        InetSocketAddress address = createTransport(createConfig(ACCEPTOR, null))
+                .startListening(new InetSocketAddress(LOOPBACK, 0), new FrameReceiver() {
+                    @Override
+                    public void onFrame(int sourceNode, Lane lane, int worker, byte[] payload) {
+                        deliveries.add(new Delivery(sourceNode, lane, worker, payload));
+                    }
+
+                    @Override
+                    public void onFrameOfOtherRecovery(int sourceNode, Lane lane, byte[] payload) {
+                        otherLanes.add(lane);
+                    }
+                });
+        TransportConfig base = createConfig(DIALER, null);
+        PeerTransport dialer = createTransport(new TransportConfig(
+                base.clusterId(),
+                base.sharedSettings(),
+                base.node(),
+                base.description(),
+                base.wideAreaPeers(),
+                base.nodeNames(),
+                base.proxyAddresses(),
+                base.tls(),
+                base.silenceTimeoutMillis(),
+                7));
+        dialer.setPeerAddress(ACCEPTOR, address);
+
+        dialer.sendFrame(ACCEPTOR, Lane.CONSENSUS, 0, PAYLOAD);
+
+        assertThat(otherLanes.take()).isEqualTo(Lane.CONSENSUS);
+        assertThat(deliveries).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deliversLargeFramesOnceAndInOrder(boolean usesTls) throws Exception {

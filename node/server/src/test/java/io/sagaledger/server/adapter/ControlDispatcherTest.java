@@ -34,6 +34,13 @@ class ControlDispatcherTest {
     }
 
     @Test
+    void ignoresTheLogTimeOfAnotherRecovery() {
+        dispatcher.onFrameOfOtherRecovery(1, HexFormat.of().parseHex("1a02" + "0807"));
+
+        assertThat(outputs).isEmpty();
+    }
+
+    @Test
     void handlesALogLeadReportThatHasAnUnknownField() {
         dispatcher.onFrame(1, HexFormat.of().parseHex("1a05" + "0807" + EMPTY_FIELD_99));
 
