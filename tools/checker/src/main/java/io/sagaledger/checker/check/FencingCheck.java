@@ -5,6 +5,7 @@ import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.FaultInterval;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.StreamDelivery;
 import io.sagaledger.checker.history.Transfer;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,12 @@ final class FencingCheck implements Check {
                         "a minority site called the approval endpoint",
                         call,
                         fault);
+            }
+            for (StreamDelivery delivery : history.streamDeliveries) {
                 violations.requireThat(
-                        call.streamSite() == null || !isWithoutLease(fault, call.streamSite(), call.timeMicros()),
+                        !isWithoutLease(fault, delivery.site(), delivery.timeMicros()),
                         "a minority site delivered a message",
-                        call,
+                        delivery,
                         fault);
             }
             for (Transfer transfer : history.finalTransfers.values()) {

@@ -12,6 +12,7 @@ import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.SiteFault;
+import io.sagaledger.checker.history.StreamDelivery;
 import io.sagaledger.checker.history.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ final class History {
     final List<Call> calls;
 
     final List<ApprovalCall> approvalCalls;
+    final List<StreamDelivery> streamDeliveries;
     final List<FaultInterval> faults;
     final List<SiteFault> siteFaults;
     final List<RunFailure> failures;
@@ -57,6 +59,7 @@ final class History {
                 .sorted(Comparator.comparingLong(Call::endMicros))
                 .toList();
         calls = fillInHiddenKeys(recordedCalls);
+        streamDeliveries = selectEvents(events, StreamDelivery.class).toList();
         approvalCalls = selectEvents(events, ApprovalCall.class).toList();
         faults = selectEvents(events, FaultInterval.class)
                 .sorted(Comparator.comparingLong(FaultInterval::startMicros))

@@ -9,8 +9,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(Setup.class),
     @JsonSubTypes.Type(Call.class),
     @JsonSubTypes.Type(ApprovalCall.class),
+    @JsonSubTypes.Type(StreamDelivery.class),
     @JsonSubTypes.Type(FaultInterval.class),
     @JsonSubTypes.Type(SiteFault.class),
     @JsonSubTypes.Type(RunFailure.class),
 })
-public sealed interface Event permits Setup, Call, ApprovalCall, FaultInterval, SiteFault, RunFailure {}
+public sealed interface Event permits Setup, Call, ApprovalCall, StreamDelivery, FaultInterval, SiteFault, RunFailure {}

@@ -10,6 +10,7 @@ import io.sagaledger.checker.history.Json;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
+import io.sagaledger.checker.history.StreamDelivery;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -27,7 +28,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A recording approval endpoint, which also answers pulled messages. It answers every epoch, also an old one, and gives each new owner the opposite verdict
@@ -94,7 +94,7 @@ final class ApprovalEndpoint implements AutoCloseable {
                     String.valueOf(exchange.getRequestHeaders().getFirst("Sagaledger-Signature")), body);
             StringBuilder answers = new StringBuilder();
             for (String line : body.lines().toList()) {
-                answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid, null));
+                answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid, false));
             }
             Thread.sleep(random.nextInt(MAX_RESPONSE_DELAY_MILLIS));
             byte[] response = answers.toString().getBytes(StandardCharsets.UTF_8);
@@ -107,23 +107,18 @@ final class ApprovalEndpoint implements AutoCloseable {
 
     /** A pulled message has no signature and no response. */
     void handlePulledMessage(JsonNode line, String streamSite) {
-        handleLine(line, true, streamSite);
+        history.appendEvent(new StreamDelivery(
+                Micros.readClock(), streamSite, line.path("transfer_id").asText()));
+        handleLine(line, true, true);
     }
 
-    private String handleLine(JsonNode line, boolean signatureValid, @Nullable String streamSite) {
+    private String handleLine(JsonNode line, boolean signatureValid, boolean pulled) {
         String type = line.path("type").asText();
         String transferId = line.path("transfer_id").asText();
         long epoch = line.path("epoch").asLong();
-        String verdict = type.startsWith("approve") ? issueVerdict(type, transferId, epoch, streamSite != null) : "";
+        String verdict = type.startsWith("approve") ? issueVerdict(type, transferId, epoch, pulled) : "";
         history.appendEvent(new ApprovalCall(
-                Micros.readClock(),
-                type,
-                transferId,
-                epoch,
-                line.path("site").asText(),
-                signatureValid,
-                verdict,
-                streamSite));
+                Micros.readClock(), type, transferId, epoch, line.path("site").asText(), signatureValid, verdict));
         if (!type.equals("approve")) {
             outcomeReceivedById.merge(transferId, verdict.isEmpty(), Boolean::logicalOr);
         }

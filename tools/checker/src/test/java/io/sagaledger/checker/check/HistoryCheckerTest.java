@@ -13,6 +13,7 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.SiteFault;
+import io.sagaledger.checker.history.StreamDelivery;
 import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -158,7 +159,7 @@ class HistoryCheckerTest {
     @Test
     void detectsAMessageFromTheStreamOfAMinoritySite() {
         history.addFault(1, 20, true, "s4");
-        history.events.add(new ApprovalCall(10 * Micros.PER_SECOND, "approve", "t1", 2, "s2", true, "pending", "s4"));
+        history.events.add(new StreamDelivery(10 * Micros.PER_SECOND, "s4", "t1"));
 
         assertViolation("P7: a minority site delivered");
     }
