@@ -63,4 +63,14 @@ instead of being that one plus 2 or 1,024. By the code, the old form also took a
 
 ## Checks
 
-See the tests `RecoveryIdentityScenarioTest` and `ForcedRecoveryTest`.
+`RecoveryIdentityScenarioTest` scripts each interruption on the production logic. The author ran everything below; no independent tester has tried the design yet.
+
+| Run | Result |
+|---|---|
+| Simulator, 1,020 new seeds from 9100000, 9200000 and 9300000, at three stages of the work | 591 requests to force, 2,005 restarts with a plan and 695 empty returns, without a violation in that phase. Seed 9300402 failed before it, in the check of a notice's lease. |
+| Processes with TLS: a paused and a killed node are omitted, the coordinator and the command are killed after the plan, the command is repeated, both nodes return, and a second recovery follows | Every node had the expected balances. The commands that finished a recovery took 16 and 20 s on a loaded host, of which 5 s are the silence. |
+| The same with a participant that reboots after the plan | The first command finished by itself. One earlier run failed in the second recovery, while an unrelated bug kept closing the peer connections. It showed that the command reported nothing blocked within 5 s of a node's start, so the command now waits. |
+| The heap after two restarts in one process | One `Node`, and no more threads than before. Descriptors went from 157 to 158. |
+| 0.4.0 forces a recovery, loses another disk and is upgraded while blocked; this release forces again; the nodes that missed both return | Every node had the expected balances. |
+| `verify --faults forced_recovery`, two nodes per site, 70 s, two recoveries | Every check passed. |
+| The five testers' scripts for F16, F22, F23, F24 and F25 | All pass. The lost transfers of F22's script are now in the set-aside WAL. |
