@@ -32,6 +32,8 @@ The reproducers of F13, F28, F53 and F66 pass, in one run each on a host with a 
 
 - **A healthy relay has current settings.** A relay holds back lines until it has the owner's settings. In 5 of 150 simulated seeds notices never arrived; the one that was traced had a relay without replicas, which the simulator
   never gives settings. Heartbeats now carry the version, and owners skip a relay that is 1 s behind.
+- **A stamp in the relay's future is harmless.** It counted as the present. After a reboot the relay's clock can be lower, so a delayed frame for the previous process looked new: in 1 of 800 simulated seeds a notice
+  arrived 3.7 s after its lease check. A frame now names the relay's process.
 - **A new lane needs only a constant.** Sessions had queues for 8 lanes, and the relay's was the ninth, so each heartbeat ended its connection. The process tests that ran before the commit passed, because they reconnect at once on loopback.
   A cluster with WAN delays had no quorum. `LaneTest` now compares the two numbers.
 

@@ -14,12 +14,13 @@ final class OutgoingFrame {
     /**
      * Precedes the batches.
      *
-     * @param sentNanos a time on the relay's clock that is not after the owners' lease checks
+     * @param sentNanos a time on the clock of {@code relayProcessId} that is not after the owners' lease checks
      */
-    record Header(int worker, long frameId, long sentNanos, long settingsVersion, int batchCount) {
+    record Header(int worker, long frameId, long relayProcessId, long sentNanos, long settingsVersion, int batchCount) {
         void writeTo(ByteWriter writer) {
             writer.writeVarLong(worker);
             writer.writeLong(frameId);
+            writer.writeLong(relayProcessId);
             writer.writeLong(sentNanos);
             writer.writeVarLong(settingsVersion);
             writer.writeVarLong(batchCount);
@@ -28,6 +29,7 @@ final class OutgoingFrame {
         static Header readFrom(ByteReader reader) {
             return new Header(
                     reader.readVarInt(),
+                    reader.readLong(),
                     reader.readLong(),
                     reader.readLong(),
                     reader.readVarLong(),

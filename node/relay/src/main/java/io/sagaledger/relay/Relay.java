@@ -30,6 +30,7 @@ public final class Relay {
     private record ReceivedFrame(OutgoingFrame.Header header, ResultFrames.OpenFrame frame, ByteReader batches) {}
 
     private final int node;
+    private final long processId;
     private final RelayEnvironment environment;
     private final ResultFrames results;
     private final DeliveryStatistics statistics = new DeliveryStatistics();
@@ -46,6 +47,7 @@ public final class Relay {
 
     public Relay(int node, long processId, RelayLimits limits, RelayEnvironment environment) {
         this.node = node;
+        this.processId = processId;
         this.environment = environment;
         results = new ResultFrames(environment);
         directory = new RelayDirectory(node, processId, environment);
@@ -96,7 +98,9 @@ public final class Relay {
 
     private boolean tryDeliverFrame(ReceivedFrame received, long nowNanos) {
         Settings settings = environment.getSettings();
-        boolean isExpired = nowNanos - received.frame().sentNanos >= MAX_WAIT_NANOS;
+        // The age of a frame for an earlier process is unknown.
+        boolean isExpired = received.header().relayProcessId() != processId
+                || nowNanos - received.frame().sentNanos >= MAX_WAIT_NANOS;
         if (!isExpired && settings.version() < received.header().settingsVersion()) {
             return false;
         }

@@ -117,10 +117,12 @@ public final class RelayClient implements ApprovalSender {
 
     private void sendFrame(OutgoingFrame frame, ByteWriter batches) {
         openFramesById.put(++lastFrameId, frame);
-        long sentNanos = frame.leaseCheckNanos + routes.get().getClockOffsetNanos(frame.relayNode);
+        Routes.RelayClock clock = routes.get().getClock(frame.relayNode);
+        long sentNanos = frame.leaseCheckNanos + clock.offsetNanos();
         header.clear();
         header.writeCode(FrameType.LINES);
-        new OutgoingFrame.Header(worker, lastFrameId, sentNanos, frame.settingsVersion, frame.openCount)
+        new OutgoingFrame.Header(
+                        worker, lastFrameId, clock.processId(), sentNanos, frame.settingsVersion, frame.openCount)
                 .writeTo(header);
         byte[] bytes = Arrays.copyOf(header.toByteArray(), header.size() + batches.size());
         System.arraycopy(batches.getArray(), 0, bytes, header.size(), batches.size());

@@ -76,7 +76,7 @@ final class RelayDirectory {
         this.node = node;
         this.processId = processId;
         this.environment = environment;
-        routes = Routes.createLocal(node);
+        routes = Routes.createLocal(node, processId);
     }
 
     /** Unlike the other methods, it is thread-safe. */
@@ -151,10 +151,13 @@ final class RelayDirectory {
 
     private void updateRoutes() {
         Map<Integer, RelayState> states = new TreeMap<>(Map.of(node, ownState));
-        Map<Integer, Long> clockOffsetsNanos = new HashMap<>();
+        Map<Integer, Routes.RelayClock> clocks = new HashMap<>(Map.of(node, new Routes.RelayClock(processId, 0)));
         peers.forEach((id, peer) -> {
-            clockOffsetsNanos.put(
-                    id, Arrays.stream(peer.clockOffsetsNanos).max().orElseThrow());
+            clocks.put(
+                    id,
+                    new Routes.RelayClock(
+                            peer.processId,
+                            Arrays.stream(peer.clockOffsetsNanos).max().orElseThrow()));
             peer.measureSettingsLag(environment.getSettings().version());
             if (peer.hearsThisNode && peer.settingsLagTickCount < MAX_SETTINGS_LAG_TICKS) {
                 states.put(id, peer.state);
@@ -177,13 +180,13 @@ final class RelayDirectory {
         routes = new Routes(
                 node,
                 indexed.servingNodesBySite(),
-                clockOffsetsNanos,
+                clocks,
                 indexed.streamsByParticipant(),
                 indexed.unreachableNodesByEndpoint(),
                 offlineEndpoints);
     }
 
-    /** Returns routes without clock offsets and offline endpoints, and updates {@code offlinePushEndpoints}. */
+    /** Returns routes without clocks and offline endpoints, and updates {@code offlinePushEndpoints}. */
     private Routes indexStates() {
         Map<Integer, List<Routes.StreamLocation>> streams = new HashMap<>();
         Map<EndpointId, Set<Integer>> unreachableNodes = new LinkedHashMap<>();

@@ -10,7 +10,7 @@ import java.util.Set;
  * What one node knows of the cluster's relays. Its relay replaces the immutable value, and its workers read it.
  *
  * @param servingNodesBySite the healthy relays with current settings that exchange heartbeats with this node
- * @param clockOffsetsNanos what to add to this node's clock for a lower bound of another's
+ * @param clocks by node, including this one
  * @param streamsByParticipant the streams of the serving nodes
  * @param unreachableNodesByEndpoint the serving nodes that cannot connect to an endpoint
  * @param offlineEndpoints those that no serving site has reached for 5 s
@@ -18,7 +18,7 @@ import java.util.Set;
 public record Routes(
         int localNode,
         List<List<Integer>> servingNodesBySite,
-        Map<Integer, Long> clockOffsetsNanos,
+        Map<Integer, RelayClock> clocks,
         Map<Integer, List<StreamLocation>> streamsByParticipant,
         Map<EndpointId, Set<Integer>> unreachableNodesByEndpoint,
         Set<EndpointId> offlineEndpoints) {
@@ -27,19 +27,26 @@ public record Routes(
     private static final int FAILING_PENALTY = 2 * AVOIDED_PENALTY;
     private static final int SUSPECT_PENALTY = 2 * FAILING_PENALTY;
 
+    /** Adding {@code offsetNanos} to this node's clock gives a lower bound of the clock of a relay's process. A reboot resets that clock. */
+    public record RelayClock(long processId, long offsetNanos) {
+        /** A relay drops the frames that have it. */
+        static final RelayClock UNKNOWN = new RelayClock(-1, 0);
+    }
+
     public record StreamLocation(int node, long openedMillis, boolean isStalled) {}
 
     /** Returns the routes of a node that has heard no relay, with which its workers use its own. */
-    public static Routes createLocal(int localNode) {
-        return new Routes(localNode, List.of(), Map.of(), Map.of(), Map.of(), Set.of());
+    public static Routes createLocal(int localNode, long processId) {
+        return new Routes(
+                localNode, List.of(), Map.of(localNode, new RelayClock(processId, 0)), Map.of(), Map.of(), Set.of());
     }
 
     public boolean isOffline(EndpointId endpoint) {
         return !offlineEndpoints.isEmpty() && offlineEndpoints.contains(endpoint);
     }
 
-    long getClockOffsetNanos(int node) {
-        return clockOffsetsNanos.getOrDefault(node, 0L);
+    RelayClock getClock(int node) {
+        return clocks.getOrDefault(node, RelayClock.UNKNOWN);
     }
 
     public List<StreamLocation> listStreams(int participantId) {

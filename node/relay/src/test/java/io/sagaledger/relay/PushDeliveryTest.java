@@ -157,6 +157,19 @@ class PushDeliveryTest {
     }
 
     @Test
+    void dropsLinesForTheProcessBeforeAReboot() {
+        RelayCluster.Node relay = cluster.nodes.get(findRelay());
+        relay.isPaused = true;
+        cluster.sendRequest(relay.id == 0 ? 5 : 0, BANK);
+        cluster.runFor(4_000);
+        relay.reboot();
+        relay.isPaused = false;
+        cluster.runFor(1_000);
+
+        assertThat(posts).hasSize(1);
+    }
+
+    @Test
     void leavesAPostOneSecondToConnect() {
         RelayCluster.Node relay = cluster.nodes.get(findRelay());
         relay.isPaused = true;

@@ -99,7 +99,7 @@ final class RelayCluster {
 
     final class Node implements RelayEnvironment {
         final int id;
-        final Relay relay;
+        Relay relay;
         final RelayClient client;
         Settings settings = Settings.EMPTY;
         boolean isHealthy = true;
@@ -107,24 +107,34 @@ final class RelayCluster {
         /** Frames to a paused node wait. */
         boolean isPaused;
 
+        private final RelayLimits limits;
+        private long clockOriginMillis;
         private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
 
         private Node(int id, RelayLimits limits) {
             this.id = id;
+            this.limits = limits;
+            clockOriginMillis = (id - 2) * 3_600_000L;
             relay = new Relay(id, id, limits, this);
             client = new RelayClient(
                     0,
                     id,
-                    relay::getRoutes,
+                    () -> relay.getRoutes(),
                     this::sendToRelay,
                     (task, epoch, _, writer) -> writer.writeBytes("{\"number\":%d,\"epoch\":%d}\n"
                             .formatted(task.id().sequence(), epoch)
                             .getBytes(StandardCharsets.US_ASCII)));
         }
 
+        /** Starts a process whose clock is behind the previous one's. The frames that wait for the node reach it. */
+        void reboot() {
+            clockOriginMillis -= 60_000;
+            relay = new Relay(id, id + 1_000, limits, this);
+        }
+
         @Override
         public long getNanoTime() {
-            return (nowMillis + (id - 2) * 3_600_000L) * 1_000_000;
+            return (nowMillis + clockOriginMillis) * 1_000_000;
         }
 
         @Override
