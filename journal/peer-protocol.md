@@ -33,3 +33,17 @@ The data path keeps its hand-written columns, where a tag per field would cost b
 
 The replay generator of level 3 compiled against 0.4.0 unchanged, but it started generations at any term, which level 4 reads as forced or not. It now selects the term as a recovery does, and delays findings so that aborts are deferred.
 Five random seeds never produced `OpenCommittedBranch`, so a scripted step loses the branch of a committed group. With it, the third seed that was tried covered every write, message, state and reason.
+
+## Upgrades from the released binaries
+
+`bin/test-upgrade` passed at 60cb121a, before the archive cases existed, and at 05c71837, after requests became rows and recoveries got an identity. The table has the longest time without a completed transfer in each run,
+with five nodes, WAN delays and 200 transfers in flight. Other builds kept the 32-core host at a load average of about 50 to 125, so the differences between the cells mean little.
+
+| From | At 60cb121a | At 05c71837 |
+|---|---|---|
+| 0.4.0, after one node was upgraded first | 12.6 s | 17.4 s |
+| 0.4.0, with all sites and with one away | 6.2, 5.9 s | 8.1, 10.1 s |
+| 0.3.0 | 8.7, 7.2 s | 12.4, 5.3 s |
+| 0.2.0 | 10.1, 9.6 s | 5.9, 5.7 s |
+| 0.1.0 | 7.0, 6.3 s | 6.6, 6.0 s |
+| 0.4.0 and 0.3.0 with a continuous backup | | 8.3, 8.8 s |
