@@ -66,6 +66,26 @@ against a throwaway stub of 15 listeners, with 1 M accounts, on 16 cores of a ho
   about one core plus 2.5 us per saga. It created 40 M accounts in 32 s; the host then had 74 GB in use.
 - About a fifth of the rest is the kernel's socket code. That part depends on the number of reads and writes, not on the rate.
 
+## Towards 2 us, with the link proxy: not reached
+
+At 600,000/s the generator and the proxy together have 2 us per saga of `peak`; they took 10.6 at 280,000/s. All figures here are from a shared 32-core host.
+
+| Process and load | CPU | Shares of a profile with kernel stacks |
+|---|---|---|
+| Proxy, 5 x 3 nodes, 30,000/s | 1.0 core | Writes 33%, sleeping and waking 21%, reads 15%, of which acknowledgements 9, `epoll_wait` 6%, buffer allocation 6%. The datagram relay is a fifth of the total. |
+| Generator, batches to a stub, 300,000/s | 6.2 us | Planning and encoding 17%, parsing 16%, socket reads 13%, cache misses on the operations 10%, checks and histograms 10%, socket writes 7% |
+| Generator, HTTP/2 to a stub, 120,000/s | 21 us | HPACK 14%, parsing 12%, socket reads 9%, finding the stream's operation 7%, socket writes 5% |
+
+Two thirds of the proxy's time is in the kernel, per write of a node and not per byte. Its one core alone is 1.7 us at 600,000/s, so the budget needs fewer writes between the nodes. No part of the generator exceeds a sixth.
+
+| Change | Its own gain |
+|---|---|
+| The prefetch loop makes no virtual call, an operation copies what its answer needs, and a single HTTP/2 request has no entry in a map (`84cd59de`) | **None that exceeds the noise.** With the connection pool of `scheme`, three alternating pairs at 200,000/s took 6.5, 5.8 and 6.4 us, against 6.5, 6.3 and 6.3 for 0.4.0. In the profile, delivering a result fell from 20 to 18%, and the map's lookup left the list. |
+| One thread per 25,000 HTTP/2 sagas/s, instead of one per participant (`84cd59de`) | Not measured, because the host's load average was above 80 in each attempt. Removed. |
+| Two stream threads and one relay thread in the proxy for 15 nodes, instead of four and two (`d6eedf30`) | Not measured either. The profile allows at most 14%, and busier threads may lengthen the delays. Removed. |
+
+Rejected without building: Unix sockets to the proxy would also make the nodes look cheaper than they are over TCP; `netem` needs privileges and gives TCP other round trips; a longer tick adds to the measured latency.
+
 ## Garbage collector
 
 `bin/sagaledger` runs `bench` with ZGC; its longest pause at 500,000/s was 0.06 ms. With default limits it let the heap

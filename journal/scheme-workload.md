@@ -46,6 +46,20 @@ after 125 s, during their checks, and the generator was 8 to 16 s behind in them
 Even at 200/s with 50 banks, on a shared host, the latency beyond the bank's delay had a p50 of about 510 ms and a p99 of about 700. A transfer learns only from the payee's shard that it
 needs an approval, so it has [six dependent commits](payee-approval.md). No saving of CPU time brings that below 500 ms.
 
+## With relays, the event feed and four commits
+
+Single runs at about `0e23ef1b`, on 5 x 1 nodes with 2 GB of heap and 10 shards, on a shared host, with half of the banks pulling. None had a violation.
+
+| Banks, offered | Result |
+|---|---|
+| 1,000, rising to 10,000/s | Up to 7,000/s: no miss, p50 430 ms and p99 595 ms. From about 8,000/s, 5,500/s finished, and the events' p99 was 17 s. |
+| 100, 12,000/s | 11,600/s finished, with 1,200 refusals per second; the events' p99 was 4.8 s. |
+| 30, 8,000/s, without TLS | No miss; the events' p99 was 1.5 s. |
+
+In the first run, about 45% of the payments, which is the largest bank's share, stopped being answered while the number in flight fell. Two seconds later, as many were refused within 3 ms, and that lasted to the end.
+The API threads were 77% idle. In the second run the refusals came from s1, for exceeding the caller's share of the node's memory. **The cause is open.** It is no leak: in the third run the reserved memory returned to 12 MB.
+Nor is it the buffers of an event replay, the first guess, which have at most 4 MiB. The next suspect is the pacing of that bank's requests and events in `ParticipantQueue`.
+
 ## What went wrong in the generator
 
 - **Unlimited HTTP/1.1 pools.** With answers after 10 s, every request of a small bank opens a connection, and each TLS handshake delays the next tick. That is the probable cause of the

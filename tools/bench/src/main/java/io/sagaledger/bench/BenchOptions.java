@@ -61,7 +61,6 @@ final class BenchOptions {
     /** About a third of what one thread can send and check. */
     private static final int SAGAS_PER_SECOND_PER_THREAD = 100_000;
 
-    private static final int HTTP2_SAGAS_PER_SECOND_PER_THREAD = 25_000;
     private static final int MIN_THREAD_COUNT = 2;
 
     private static final int MAX_PORT = 65_535;
@@ -541,15 +540,13 @@ final class BenchOptions {
     /** Each thread wakes up at every tick, so a load whose cost follows from its rate gets only the threads that it needs. */
     int computeThreadCount() {
         if ((workload != Workload.PEAK && workload != Workload.TRANSFERS)
-                || protocol == Protocol.HTTP1
+                || protocol != Protocol.BATCH
                 || overloadRetryCount > 0
                 || preloadKeyCount > 0) {
             return computeWorkerCount();
         }
-        long threadCount = (long) Math.ceil(getMaxRate(workload)
-                * burstFactor
-                / getGroup().count()
-                / (protocol == Protocol.BATCH ? SAGAS_PER_SECOND_PER_THREAD : HTTP2_SAGAS_PER_SECOND_PER_THREAD));
+        long threadCount =
+                (long) Math.ceil(getMaxRate(workload) * burstFactor / getGroup().count() / SAGAS_PER_SECOND_PER_THREAD);
         return Math.clamp(threadCount, MIN_THREAD_COUNT, getParticipantCount());
     }
 

@@ -47,7 +47,6 @@ public final class LinkProxy implements AutoCloseable {
     private static final long STREAM_POLL_INTERVAL_NANOS = 400_000;
 
     private static final long DATAGRAM_POLL_INTERVAL_NANOS = 1_000_000;
-    private static final int LINKS_PER_THREAD = 120;
     private static final int MAX_CONTROL_BYTES = 1 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
@@ -63,7 +62,7 @@ public final class LinkProxy implements AutoCloseable {
     LinkProxy(int port, NetworkProfile network, Supplier<Map<Integer, String>> nodesByPeerPort) {
         links = new ProxiedLinks(network);
         this.nodesByPeerPort = nodesByPeerPort;
-        int threadCount = computeThreadCount(nodesByPeerPort.get().size());
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
         eventLoops = EventLoops.createGroup("link-proxy", threadCount, () -> STREAM_POLL_INTERVAL_NANOS);
         listener = new ServerBootstrap()
                 .group(eventLoops)
@@ -101,12 +100,6 @@ public final class LinkProxy implements AutoCloseable {
         try (LinkProxy proxy = new LinkProxy(options.getProxyPort(), options.network(), ports::getNodesByPort)) {
             proxy.listener.closeFuture().syncUninterruptibly();
         }
-    }
-
-    /** Each thread wakes up 2,500 times per second whatever its load, and the number of links is the square of that of the nodes. */
-    private static int computeThreadCount(int nodeCount) {
-        int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
-        return Math.min(maxThreadCount, Math.max(2, Math.ceilDiv(nodeCount * nodeCount, LINKS_PER_THREAD)));
     }
 
     int getPort() {
