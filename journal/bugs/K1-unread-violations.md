@@ -27,6 +27,22 @@ In the first three runs no node reported a majority for 48, 70 and 15 s, and the
 **The rehearsal.** 3,670 acknowledged transfers moved money among 200 accounts, and a forced recovery lost 5 s of writes on three of five shards. 116 balances then differed from the client's ledger. 755 keys
 were lost, and `/v1/losses` listed 324 missing debits. Those explained every balance exactly. After a retry of the lost keys, all 200 matched the ledger, no loss remained and the deep audit passed.
 
+## An overload of 600 shards
+
+`bench --workload transfers --rate 150000 --check-fraction 0.01` on five nodes with 600 shards and ten cores makes 0.4.0 [collapse without a fault](../channels.md).
+
+| Build | Runs | Time in which no node reported a majority | Violations |
+|---|---|---|---|
+| 0.4.0 | 1 | 39.6 s | 0 |
+| 0.4.0 | 1 | 50.1 s | 10 |
+| 0.4.0, on a busy host | 2 | Unknown | The final check did not finish within the 150 s of the run. |
+| With the new channels (`0cc856e3`) | 3 | 0 | 0 |
+
+Only the start of the first of those ten messages was kept: `lookup of request=CreateSaga[mode=WAIT_TERMINAL, ...`. That is not the message of a late saga, which starts with `P2` or `P4`. The final lookup of a key differed
+from the client's record or had no steps, and **which of the two is unknown**.
+
+The runs show one weakness of `bench`: an overload that silences `/v1/status` counts as a loss of the majority, which restarts the 30 s. Such a run fails for its outage, but lists no late saga. They do not explain the earlier counts.
+
 ## Open
 
 | Earlier count | State |
