@@ -26,6 +26,17 @@ After 1 s every line was posted again on a new connection, so an endpoint that t
 
 ## Results
 
+Five nodes and 1,024 banks with both endpoints, on a shared host with 32 cores and a load average of 50 to 180. Each row is one run, and its latencies say little.
+
+| Offered | Endpoints take | Failed | Posts/s | Lines per post | Descriptors per node | Cores of all nodes: posting, relay |
+|---|---|---|---|---|---|---|
+| 10,000/s | 0 | None | 28,285 | 1.0 | 3,400 to 3,900 | 1.5, 0.2 |
+| 10,000/s | 1.2 s | None | 16,248 | 2.0 | 6,500 | 1.3, 0.4 |
+| 60,000/s | 0 | Nearly all: the nodes got 3 cores together | 6,439 | 5.5 | Up to 3,800 | 0.5, 0.1 |
+| 60,000/s | 1.2 s | 95%: the nodes got 5 cores | 11,777 | 5.8 | Up to 7,000 | 0.7, 0.2 |
+
+No node halted. At 1.2 s the posts had 3.2 lines per payment, so hardly any was sent twice. The target of 60,000/s is not shown by these runs.
+
 The reproducers of F13, F28, F53 and F66 pass, in one run each on a host with a load average of about 100.
 
 ## Wrong guesses
