@@ -19,10 +19,8 @@ final class CycleInterval {
     /** Cycles that take less than this part of a core need no batching. */
     private static final double NEGLIGIBLE_CORES = 0.15;
 
-    /** Between these parts of the time in which a thread waits for a core, the interval grows to its maximum. Wakeups alone cause up to the first. */
+    /** Wakeups alone make a thread wait for a core for up to this part of the time. Above it, the interval grows in proportion. */
     private static final double MIN_SCARCE_WAIT = 0.1;
-
-    private static final double MAX_SCARCE_WAIT = 0.6;
 
     /** Up to this interval, admission counts the wait for cycles as a part of the commit delay. */
     private static final long LONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -58,7 +56,7 @@ final class CycleInterval {
         cpuNanosPerCycle += (sample.cpuNanosPerCycle() - cpuNanosPerCycle) * SAMPLE_GAIN;
         waitFraction += (Math.min(1, sample.waitFraction()) - waitFraction) * SAMPLE_GAIN;
         utilization = Math.min(1, (getUtilization() + sample.waitFraction() + sample.runFraction()) / 2);
-        double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (MAX_SCARCE_WAIT - MIN_SCARCE_WAIT), 0, 1);
+        double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (1 - MIN_SCARCE_WAIT), 0, 1);
         double budgetNanos = Math.min((double) BUDGET_INTERVAL_NANOS, cpuNanosPerCycle / NEGLIGIBLE_CORES);
         intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
     }

@@ -3,8 +3,8 @@ package io.sagaledger.server.thread;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,13 +21,15 @@ import java.util.stream.Stream;
  * @param <C> the state of consensus
  */
 final class CycleScheduler<C> {
+    /** Inline workers run one after the other. Beyond this, that delays each hop by more than their wakeups would. */
+    private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final LongSupplier interval;
     private final Actor<C> consensus;
     private final Consumer<C> flushLog;
     private final List<Actor<?>> actors;
     private final List<WorkerThread> workerThreads;
     private final CycleBarrier barrier = new CycleBarrier();
-    private final SyncTracker syncs = new SyncTracker(barrier.createParty());
     private final PeerLoop peerLoop;
     private final AtomicLong unsampledCycleCount = new AtomicLong();
     private long sampleNanos = System.nanoTime();
@@ -70,17 +72,6 @@ final class CycleScheduler<C> {
 
     EventLoop getEventLoop() {
         return peerLoop;
-    }
-
-    /** Returns an executor for the WAL's commits, which runs them on {@code walThread}. */
-    Executor trackSyncs(Executor walThread) {
-        return task -> {
-            if (peerLoop.inEventLoop()) {
-                syncs.startSync(walThread, task);
-            } else {
-                walThread.execute(task);
-            }
-        };
     }
 
     /** Returns what the threads did since the previous call. */
@@ -128,17 +119,11 @@ final class CycleScheduler<C> {
     /** Returns the earliest start of the next cycle. */
     private long runCycle(long startNanos, boolean allowsInline) {
         long intervalNanos = interval.getAsLong();
-        // Half of the cycle remains for the sockets and consensus. A longer wait would also cost more latency than it
-        // saves.
-        long workNanos = intervalNanos / 2;
-        syncs.setTimeoutNanos(workNanos);
         consensus.runTasksThen(flushLog);
 
-        long syncDeadlineNanos = System.nanoTime() + workNanos;
-        runWorkers(allowsInline ? workNanos : -1);
+        // Half of the cycle remains for the sockets and consensus.
+        runWorkers(allowsInline ? Math.min(intervalNanos / 2, MAX_INLINE_NANOS) : -1);
         long endNanos = startNanos + intervalNanos;
-        barrier.awaitParties(Math.min(endNanos, syncDeadlineNanos));
-        syncs.endWait();
         barrier.awaitParties(endNanos);
         workerThreads.forEach(WorkerThread::endCycle);
 

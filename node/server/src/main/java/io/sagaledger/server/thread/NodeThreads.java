@@ -13,7 +13,6 @@ import io.sagaledger.server.timing.ThreadTimes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,7 +37,7 @@ public final class NodeThreads {
     public final List<Actor<ShardHost>> workers;
     public final Actor<PlacementAgent> placement;
     public final Actor<Relay> relay;
-    public final Executor wal;
+    public final ExecutorService wal;
     public final ExecutorService storageWrites;
     public final BatchingExecutor storageReads;
 
@@ -46,7 +45,6 @@ public final class NodeThreads {
     private final CycleScheduler<ConsensusNode> cycles;
     private final ActorThread placementThread;
     private final ActorThread relayThread;
-    private final ExecutorService walPool;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
     private final ScheduledExecutorService blockingTimer;
@@ -66,8 +64,7 @@ public final class NodeThreads {
         relay = new Actor<>();
         relayThread = new ActorThread(relay, createThreadFactory("approval-relay"), RELAY_INTERVAL_NANOS);
         placementThread = new ActorThread(placement, createThreadFactory("placement"));
-        walPool = createPool("wal", 1);
-        wal = cycles.trackSyncs(walPool);
+        wal = createPool("wal", 1);
         storageWrites = createPool("storage-write", STORAGE_WRITE_THREADS);
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
         storageReads = new BatchingExecutor(storageReadPool);
@@ -134,7 +131,7 @@ public final class NodeThreads {
         placementThread.stopThread();
         relayThread.stopThread();
         cycles.stopThreads();
-        for (ExecutorService pool : List.of(walPool, storageWrites, storageReadPool)) {
+        for (ExecutorService pool : List.of(wal, storageWrites, storageReadPool)) {
             stopPool(pool);
         }
     }

@@ -10,7 +10,7 @@ class CycleIntervalTest {
     private static final long MILLISECOND = 1_000_000;
     private static final CycleInterval.Sample IDLE = new CycleInterval.Sample(0.1 * MILLISECOND, 0.01, 0.02);
     private static final CycleInterval.Sample BUSY = new CycleInterval.Sample(6.0 * MILLISECOND, 0.05, 0.9);
-    private static final CycleInterval.Sample SCARCE = new CycleInterval.Sample(2.0 * MILLISECOND, 0.8, 0.1);
+    private static final CycleInterval.Sample SCARCE = new CycleInterval.Sample(2.0 * MILLISECOND, 1, 0.1);
 
     private final CycleInterval interval = new CycleInterval(MILLISECOND);
 
@@ -38,7 +38,7 @@ class CycleIntervalTest {
     @Test
     void keepsIntervalShortWhileWaitsAreModerate() {
         recordSamples(interval, SCARCE);
-        recordSamples(interval, new CycleInterval.Sample(2.0 * MILLISECOND, 0.15, 0.3));
+        recordSamples(interval, new CycleInterval.Sample(2.0 * MILLISECOND, 0.25, 0.3));
 
         assertThat(interval.getNanos()).isBetween(5 * MILLISECOND, 10 * MILLISECOND);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -48,7 +47,7 @@ class CycleSchedulerTest {
     }
 
     @Test
-    void writesOutputOfWorkerAndSyncInCycleThatReadTheirInput() {
+    void writesOutputOfWorkersInCycleThatReadTheirInput() {
         intervalNanos = LONG_INTERVAL.toNanos();
         var steps = new ConcurrentLinkedQueue<String>();
         var written = new CountDownLatch(2);
@@ -57,31 +56,15 @@ class CycleSchedulerTest {
                     steps.add(source + " in cycle " + cycleCount.get());
                     written.countDown();
                 }));
-        Executor wal = scheduler.trackSyncs(Thread::startVirtualThread);
         consensus.postTask(_ -> {
-            workers.getFirst().postTask(_ -> sendFrame.accept("proposal"));
-            wal.execute(() -> {
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-                sendFrame.accept("acknowledgement");
-            });
+            workers.getFirst().postTask(_ -> sendFrame.accept("first proposal"));
+            workers.getLast().postTask(_ -> sendFrame.accept("second proposal"));
         });
 
         startThreads();
 
         assertThat(awaitLatch(written)).isTrue();
-        assertThat(steps).containsExactlyInAnyOrder("proposal in cycle 1", "acknowledgement in cycle 1");
-    }
-
-    @Test
-    void keepsCyclesRunningWhileSyncHangs() {
-        var release = new CompletableFuture<Boolean>();
-        Executor wal = scheduler.trackSyncs(Thread::startVirtualThread);
-        startThreads();
-
-        consensus.postTask(_ -> wal.execute(release::join));
-
-        assertTasksRunInOrder(actors, 20);
-        release.complete(true);
+        assertThat(steps).containsExactlyInAnyOrder("first proposal in cycle 1", "second proposal in cycle 1");
     }
 
     @Test
