@@ -65,7 +65,7 @@ Each cell below has the value at 60,000/s and then at 280,000/s. At least two of
 So one host has no tail of nodes. The worst commit times belong to s5, which is furthest from the others.
 
 **Conclusion.** Most of the latency is the network under three commits, so only fewer commits shorten it much. The machines are busy, and at 60,000/s nearly three quarters of
-their work is a cost per cycle, because the same saga costs 86 us in larger batches.
+their work is a [cost per cycle](fixed-costs.md), because the same saga costs 86 us in larger batches.
 
 ## Earlier measurements, on `22602e56`
 
