@@ -58,7 +58,8 @@ Single runs at about `0e23ef1b`, on 5 x 1 nodes with 2 GB of heap and 10 shards,
 
 In the first run, about 45% of the payments, which is the largest bank's share, stopped being answered while the number in flight fell. Two seconds later, as many were refused within 3 ms, and that lasted to the end.
 The API threads were 77% idle. In the second run the refusals came from s1, for exceeding the caller's share of the node's memory. **The cause is open.** It is no leak: in the third run the reserved memory returned to 12 MB.
-Nor is it the buffers of an event replay, the first guess, which have at most 4 MiB. The next suspect is the pacing of that bank's requests and events in `ParticipantQueue`.
+Nor is it the buffers of an event replay, the first guess, which have at most 4 MiB. The code suggests this, untested: `ParticipantQueue` treats a batch with a `Content-Length` as a file, which starts only
+without a backlog, while the same bank's reads, verdicts and events run ahead. Once admission limits a bank, its payments then wait, and hold its memory.
 
 ## What went wrong in the generator
 
