@@ -382,19 +382,30 @@ class GenerationTest {
         return acknowledged;
     }
 
-    /** The absent sites crash before they record the commit. */
+    /** With a short delay, the absent sites return before the generation has committed. */
     @ParameterizedTest
-    @ValueSource(ints = {600, 5_000})
-    void keepsTheEntriesOfAReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
-        cluster.isolateNodes(3, 4);
-        cluster.commitEntries(0, 1);
-        LogPosition acknowledged = members.getFirst().delivered.get(0);
-        members.subList(0, 2).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
-        forceRecoveryWithout(2, 0, 1);
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 5_000})
+    void setsAsideTheDiskOfAReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
+        LogPosition acknowledged = forceRecoveryAfterUnrecordedCommit();
         cluster.runFor(returnDelayMillis);
 
-        // As after a forced recovery of an earlier release.
-        cluster.runUntil(() -> members.get(2).consensus.getGeneration() > 0);
+        cluster.healNetwork();
+        checkProgress();
+
+        assertThat(members).map(node -> node.setAsideDisks.size()).containsExactly(1, 1, 0, 0, 0);
+        TestNode returned = members.getFirst();
+        cluster.isolateNodes(returned.id);
+        returned.restartWithDisk(returned.setAsideDisks.getFirst(), DiskState.INTACT);
+        assertThat(returned.consensus.listInventories().getFirst().last()).isEqualTo(acknowledged);
+    }
+
+    /** An earlier release forced the recovery, so the absent sites return with their data. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 5_000})
+    void keepsTheEntriesOfAReplicaThatCrashedDirectlyAfterALostCommit(int returnDelayMillis) {
+        LogPosition acknowledged = forceRecoveryAfterUnrecordedCommit();
+        cluster.runFor(returnDelayMillis);
+
         cluster.ignoresRecoveryIds = true;
         cluster.healNetwork();
         checkProgress();
@@ -404,6 +415,16 @@ class GenerationTest {
         members.getFirst().fencedReplicas.forEach(fenced -> keptEntries.addAll(fenced.entries()));
         members.getFirst().savedTails.forEach(tail -> keptEntries.addAll(tail.entries()));
         assertThat(keptEntries).map(EntryId::of).contains(EntryId.of(acknowledged));
+    }
+
+    /** Returns the lost entry. The absent sites crash before they record its commit. */
+    private LogPosition forceRecoveryAfterUnrecordedCommit() {
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, 1);
+        LogPosition acknowledged = members.getFirst().delivered.get(0);
+        members.subList(0, 2).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        forceRecoveryWithout(2, 0, 1);
+        return acknowledged;
     }
 
     @Test
