@@ -1,5 +1,8 @@
 package io.sagaledger.server.format;
 
+import com.google.protobuf.Descriptors;
+import com.google.protobuf.GeneratedMessage;
+import com.google.protobuf.ProtocolMessageEnum;
 import io.github.classgraph.ClassGraph;
 import io.github.classgraph.ScanResult;
 import io.sagaledger.codec.ByteWriter;
@@ -53,11 +56,7 @@ class GoldenBytesTest {
     @Test
     void pinsEveryEnumCode() throws IOException {
         GoldenFile golden = new GoldenFile("enum-codes");
-        try (ScanResult classes = new ClassGraph()
-                .acceptPackages("io.sagaledger")
-                .enableClassInfo()
-                .ignoreClassVisibility()
-                .scan()) {
+        try (ScanResult classes = scanClasses()) {
             for (Class<?> type :
                     classes.getClassesImplementing(Coded.class).getEnums().loadClasses()) {
                 // The body of a constant is a subclass without constants.
@@ -69,6 +68,41 @@ class GoldenBytesTest {
             }
         }
         golden.assertUnchanged();
+    }
+
+    /** The bytes of a field are its number and its type. */
+    @Test
+    void pinsEveryProtobufField() throws IOException, ReflectiveOperationException {
+        GoldenFile golden = new GoldenFile("protobuf-fields");
+        try (ScanResult classes = scanClasses()) {
+            for (Class<?> type : classes.getSubclasses(GeneratedMessage.class).loadClasses()) {
+                var message =
+                        (Descriptors.Descriptor) type.getMethod("getDescriptor").invoke(null);
+                for (Descriptors.FieldDescriptor field : message.getFields()) {
+                    golden.addBytes(field.getFullName() + (field.isRepeated() ? "[]" : ""), new byte[] {
+                        (byte) field.getNumber(),
+                        (byte) field.toProto().getType().getNumber()
+                    });
+                }
+            }
+            for (Class<?> type :
+                    classes.getClassesImplementing(ProtocolMessageEnum.class).loadClasses()) {
+                var enumeration = (Descriptors.EnumDescriptor)
+                        type.getMethod("getDescriptor").invoke(null);
+                enumeration
+                        .getValues()
+                        .forEach(value -> golden.addBytes(value.getFullName(), new byte[] {(byte) value.getNumber()}));
+            }
+        }
+        golden.assertUnchanged();
+    }
+
+    private static ScanResult scanClasses() {
+        return new ClassGraph()
+                .acceptPackages("io.sagaledger")
+                .enableClassInfo()
+                .ignoreClassVisibility()
+                .scan();
     }
 
     @Test
