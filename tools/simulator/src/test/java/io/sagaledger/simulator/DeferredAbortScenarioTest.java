@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeferredAbortScenarioTest {
     private static final ClusterConfig CONFIG =
             new ClusterConfig(3, 10, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
-    private static final long GROUP_TIMEOUT_MILLIS = 40_000;
+    private static final long GROUP_TIMEOUT_MILLIS = 25_000;
 
     /** What would abort an undecided group. */
     enum Trigger {
@@ -52,6 +52,9 @@ class DeferredAbortScenarioTest {
     }
 
     private Scenario scenario;
+
+    /** A log index of shard 0 at which it awaits the unreachable shards. */
+    private long suspendedIndex;
 
     @AfterEach
     void checkLedger() {
@@ -72,7 +75,7 @@ class DeferredAbortScenarioTest {
 
         applyTrigger(trigger, request);
         scenario.runFor(30 * SECOND);
-        restartReplicas();
+        restartFromCheckpoints();
         reconnect.run();
 
         assertThat(awaitGroup("s3n1", groupId).state()).isEqualTo(TransferState.COMPLETED);
@@ -97,13 +100,14 @@ class DeferredAbortScenarioTest {
         applyTrigger(trigger, request);
         if (trigger == Trigger.DEADLINE) {
             scenario.runFor(30 * SECOND);
-            restartReplicas();
+            restartFromCheckpoints();
         }
         reconnect.run();
         if (trigger == Trigger.FREEZE_OF_THE_FIRST_PAYER || trigger == Trigger.FREEZE_OF_ANOTHER_PAYER) {
             // The shard has refused the first freeze.
-            scenario.runFor(2 * SECOND);
-            applyTrigger(trigger, request);
+            int legIndex = trigger == Trigger.FREEZE_OF_THE_FIRST_PAYER ? 0 : 1;
+            scenario.executeRequest(
+                    "s3n1", createFreeze(request.legs().get(legIndex).payer()));
         }
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
 
@@ -148,7 +152,7 @@ class DeferredAbortScenarioTest {
         assertThat(scenario.awaitResponse(
                         scenario.submitRequest("s3n1", scenario.createTransfer(localPayee, payer, 1))))
                 .isInstanceOf(Response.Problem.class);
-        restartReplicas();
+        restartFromCheckpoints();
         reconnect.run();
         scenario.executeRequest("s3n1", createFreeze(payer));
         assertThat(scenario.executeTransfer("s3n1", scenario.createTransfer(payer, localPayee, 1))
@@ -278,14 +282,20 @@ class DeferredAbortScenarioTest {
     private Runnable forceRecovery(Runnable reconnectSurvivors) {
         scenario.forceRecoveryWithout(reconnectSurvivors, "s1n1", "s2n1");
         Runnable reconnect = scenario.isolateSecondNodesBeforeReconciliation();
+        suspendedIndex = scenario.getNode("s3n1").findProcess().getAppliedIndex(0);
         // An update without a key is not repeated if its shard is still electing an owner.
         scenario.runFor(3 * SECOND);
         return reconnect;
     }
 
-    private void restartReplicas() {
-        scenario.getNodes("s3n1", "s4n1", "s5n1").forEach(SimulatedNode::crashProcess);
-        scenario.getNodes("s3n1", "s4n1", "s5n1").forEach(SimulatedNode::startProcess);
+    /** Shard 0 admits no write that would fill its log, so this waits for the checkpoints of an idle shard before it restarts the replicas. */
+    private void restartFromCheckpoints() {
+        List<SimulatedNode> replicas = scenario.getNodes("s3n1", "s4n1", "s5n1");
+        scenario.runUntil(
+                () -> replicas.stream().allMatch(node -> node.findProcess().getCheckpointIndex(0) >= suspendedIndex),
+                Scenario.TIMEOUT_NANOS);
+        replicas.forEach(SimulatedNode::crashProcess);
+        replicas.forEach(SimulatedNode::startProcess);
         scenario.runFor(2 * SECOND);
     }
 }

@@ -46,7 +46,9 @@ import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -73,6 +75,7 @@ public final class NodeProcess {
     private final TaskGroup placementThread;
     private final List<TaskGroup> threads = new ArrayList<>();
     private final List<ShardWorker> workers = new ArrayList<>();
+    private final Map<Integer, Long> checkpointIndexesByShard = new HashMap<>();
     private final EventLoop consensusLoop;
     private final RecoveryState recovery;
     private final NodeStorage storage;
@@ -174,6 +177,11 @@ public final class NodeProcess {
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         getWorker(request.getShard(context.topology().sharding()))
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
+    }
+
+    /** Returns the log index of the last checkpoint of {@code shard} that this process has made durable, or 0. */
+    public long getCheckpointIndex(int shard) {
+        return checkpointIndexesByShard.getOrDefault(shard, 0L);
     }
 
     public boolean isRecovering() {
@@ -531,7 +539,7 @@ public final class NodeProcess {
     private final class WorkerEnvironment implements PaymentEnvironment {
         private final ApprovalSender approvals;
         private final ConsensusCommands commands =
-                new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node);
+                new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node, checkpointIndexesByShard);
 
         WorkerEnvironment(EventLoop loop) {
             approvals = relay.addWorker(loop);

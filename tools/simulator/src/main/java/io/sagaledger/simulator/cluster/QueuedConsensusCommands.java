@@ -5,9 +5,15 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.simulator.runtime.EventLoop;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
+import java.util.Map;
 
 /** Queues a shard worker's calls to the consensus thread. */
-record QueuedConsensusCommands(ConsensusNode consensus, EventLoop loop, Trace trace, SimulatedNode node)
+record QueuedConsensusCommands(
+        ConsensusNode consensus,
+        EventLoop loop,
+        Trace trace,
+        SimulatedNode node,
+        Map<Integer, Long> checkpointIndexesByShard)
         implements ConsensusCommands {
     @Override
     public void proposeEntry(int group, long term, byte[] payload) {
@@ -22,6 +28,7 @@ record QueuedConsensusCommands(ConsensusNode consensus, EventLoop loop, Trace tr
     @Override
     public void compactLog(int group, long index) {
         trace.recordEvent(TraceEvent.LOG_COMPACTED, node, "shard", group, "index", index);
+        checkpointIndexesByShard.put(group, index);
         loop.execute(() -> consensus.compactLog(group, index));
     }
 
