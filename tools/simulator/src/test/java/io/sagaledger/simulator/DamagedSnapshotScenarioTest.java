@@ -28,6 +28,7 @@ class DamagedSnapshotScenarioTest {
                 scenario.runUntil(() -> countInstallations(scenario) >= expectedCount, Scenario.TIMEOUT_NANOS);
                 assertThat(scenario.cluster.getTrace().getCount(TraceEvent.STORAGE_FAILED))
                         .isZero();
+                scenario.close();
             }
         }
         assertThat(flipCount).isPositive();
