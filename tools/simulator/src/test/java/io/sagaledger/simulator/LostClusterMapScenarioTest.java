@@ -134,7 +134,7 @@ class LostClusterMapScenarioTest {
     @Test
     void keepsALaterChangeIfTheLostGenerationsClocksWereAhead() {
         stopSurvivor();
-        scenario.cluster.allowLogTimeLead();
+        scenario.cluster.allowLogTimeLead(3_600_000);
         List<SimulatedNode> others = scenario.getNodes("s1n1", "s3n1", "s4n1", "s5n1");
         others.forEach(node -> node.getClock().setJumpMillis(3_600_000));
         rebootOtherSites();
@@ -142,6 +142,7 @@ class LostClusterMapScenarioTest {
         long lostEpoch = scenario.getStatus("s1n1", 0).epoch();
         others.forEach(SimulatedNode::losePower);
         others.forEach(node -> node.getClock().setJumpMillis(0));
+        scenario.cluster.allowLogTimeLead(0);
         forceRecovery();
         scenario.runFor(10 * SECOND);
 

@@ -51,7 +51,7 @@ final class ReplicationChecker {
     private final Map<Integer, Integer> siteMasksByPayloadHash = new HashMap<>();
 
     private boolean allowsLostEntries;
-    private boolean allowsLogTimeLead;
+    private long clockLeadMillis;
 
     ReplicationChecker(Scheduler scheduler, Trace trace, SimulatedNetwork network, int groupCount) {
         this.scheduler = scheduler;
@@ -78,8 +78,8 @@ final class ReplicationChecker {
         allowsLostEntries = true;
     }
 
-    void allowLogTimeLead() {
-        allowsLogTimeLead = true;
+    void allowLogTimeLead(long clockLeadMillis) {
+        this.clockLeadMillis = clockLeadMillis;
     }
 
     private static LogPosition getPosition(LogEntry entry) {
@@ -163,7 +163,7 @@ final class ReplicationChecker {
                 shard);
         long leadMillis = entry.timeMillis() - scheduler.getWallMillis();
         Invariant.LOG_TIME.checkCondition(
-                allowsLogTimeLead || leadMillis <= MAX_LOG_TIME_LEAD_MILLIS,
+                leadMillis <= clockLeadMillis + MAX_LOG_TIME_LEAD_MILLIS,
                 "log time is %s ms ahead of the true time at %s in shard=%s",
                 leadMillis,
                 entry,

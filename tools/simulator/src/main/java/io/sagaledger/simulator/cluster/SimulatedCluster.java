@@ -130,9 +130,9 @@ public final class SimulatedCluster {
         context.checker().allowLostEntries();
     }
 
-    /** Lets log time follow a majority of clocks that are ahead. */
-    public void allowLogTimeLead() {
-        context.checker().allowLogTimeLead();
+    /** Lets log time follow a majority of clocks that are {@code clockLeadMillis} ahead. */
+    public void allowLogTimeLead(long clockLeadMillis) {
+        context.checker().allowLogTimeLead(clockLeadMillis);
     }
 
     /** Starts, resumes and connects {@code nodes}. */
