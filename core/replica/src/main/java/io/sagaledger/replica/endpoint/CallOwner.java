@@ -13,9 +13,6 @@ public interface CallOwner {
 
     boolean hasLease();
 
-    /** Unlike the other methods, it is thread-safe. */
-    long getLeaseExpiryNanos();
-
     /** Returns whether {@code call} still needs an answer. */
     boolean isPending(EndpointCall call);
 

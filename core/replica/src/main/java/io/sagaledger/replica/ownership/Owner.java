@@ -96,8 +96,7 @@ final class Owner implements CallOwner, ChannelProposer {
         active = false;
     }
 
-    @Override
-    public long getLeaseExpiryNanos() {
+    private long getLeaseExpiryNanos() {
         GroupStatus status = ports.replica().getGroupStatus();
         return status.term() == epoch ? status.leaseExpiryNanos() : Long.MIN_VALUE;
     }
