@@ -61,7 +61,7 @@ final class BatchOpener implements ExchangeListener {
         }
         long maxLineBytes = context.gateway().config().limits().maxLineBytes();
         long lineBytes = lengthKnown ? Math.min(maxLineBytes, head.contentLength()) : maxLineBytes;
-        if (!memory.tryRetainBytes(BatchStream.estimateBufferBytes(lineBytes))) {
+        if (!memory.tryRetainBytes(BatchStream.estimateBufferBytes(head, lineBytes))) {
             throw MemoryWaiter.createRefusal();
         }
         if (buffered) {

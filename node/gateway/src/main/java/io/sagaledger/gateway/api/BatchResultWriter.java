@@ -2,6 +2,7 @@ package io.sagaledger.gateway.api;
 
 import io.netty.buffer.ByteBuf;
 import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.Result;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Writes the result lines of one batch, in chunks. */
 final class BatchResultWriter {
-    static final int CHUNK_CAPACITY_BYTES = 16 << 10;
+    private static final int MAX_CHUNK_BYTES = 16 << 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchResultWriter.class);
 
@@ -25,12 +26,22 @@ final class BatchResultWriter {
     private final Exchange exchange;
     private final JsonOutput output;
     private final boolean includeSteps;
+    private final int chunkBytes;
     private @Nullable ByteBuf chunk;
 
     BatchResultWriter(Exchange exchange, JsonOutput output, boolean includeSteps) {
         this.exchange = exchange;
         this.output = output;
         this.includeSteps = includeSteps;
+        chunkBytes = computeChunkBytes(exchange.getHead());
+    }
+
+    /** A chunk counts against its participant's memory for as long as its batch waits, so a small batch has a small one. */
+    static int computeChunkBytes(RequestHead head) {
+        return head.contentLength() == RequestHead.UNKNOWN_LENGTH
+                ? MAX_CHUNK_BYTES
+                : (int) Math.min(MAX_CHUNK_BYTES - 2 * CHUNK_RESERVE_BYTES, head.contentLength())
+                        + 2 * CHUNK_RESERVE_BYTES;
     }
 
     /** The result may stay buffered until {@link #sendChunk}. */
@@ -39,7 +50,7 @@ final class BatchResultWriter {
             return;
         }
         if (chunk == null) {
-            chunk = exchange.allocateBuffer(CHUNK_CAPACITY_BYTES);
+            chunk = exchange.allocateBuffer(chunkBytes);
         }
         try {
             output.appendLine(chunk, _ -> writeResult(index, result));
@@ -47,7 +58,7 @@ final class BatchResultWriter {
             LOGGER.error("Aborting a batch, because the result with index={} cannot be written", index, exception);
             exchange.abortResponse();
         }
-        if (chunk.readableBytes() > CHUNK_CAPACITY_BYTES - CHUNK_RESERVE_BYTES) {
+        if (chunk.readableBytes() > chunkBytes - CHUNK_RESERVE_BYTES) {
             sendChunk();
         }
     }
@@ -59,7 +70,7 @@ final class BatchResultWriter {
         }
         chunk = null;
         // A chunk that waits for the client counts with its capacity.
-        if (exchange.getUnsentBytes() > 0 && content.writableBytes() > CHUNK_CAPACITY_BYTES / 2) {
+        if (exchange.getUnsentBytes() > 0 && content.writableBytes() > chunkBytes / 2) {
             exchange.sendContent(content.copy());
             content.release();
         } else {

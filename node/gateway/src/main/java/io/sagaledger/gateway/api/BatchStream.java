@@ -46,6 +46,8 @@ final class BatchStream implements ExchangeListener, OperationSource {
     private static final long BLANK_LINE_NANOS = 200;
     private static final long NANOS_PER_LINE_BYTE = 5;
 
+    private static final long MAX_SMALL_BATCH_BYTES = 16 << 10;
+
     private static final long REVOCATION_CHECK_MILLIS = 500;
 
     private static final byte[] TRANSFER_PREFIX = "{\"op\":\"create_transfer\"".getBytes(StandardCharsets.US_ASCII);
@@ -89,8 +91,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.credential = request.credential();
         this.includeSteps = includeSteps;
         this.queue = context.gateway().queues().getQueue(credential.principal());
-        boolean file = exchange.getHead().contentLength() != RequestHead.UNKNOWN_LENGTH;
-        this.source = file ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
+        this.source = selectSource(exchange.getHead().contentLength());
         this.retries = new RetryingSubmitter(
                 context.backendClient(), context.eventLoop(), () -> exchange.isClosed() || !queue.canWait(source));
         this.reservation = exchange.getMemory().getReservation();
@@ -102,9 +103,18 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.revocationTimer = context.scheduleRepeatedly(this::checkRevocation, REVOCATION_CHECK_MILLIS);
     }
 
+    private static ParticipantQueue.Source selectSource(long contentLength) {
+        if (contentLength == RequestHead.UNKNOWN_LENGTH) {
+            return ParticipantQueue.Source.STREAM;
+        }
+        return contentLength <= MAX_SMALL_BATCH_BYTES
+                ? ParticipantQueue.Source.SMALL_BATCH
+                : ParticipantQueue.Source.FILE;
+    }
+
     /** Returns the size of the buffers for a line, for the rest of its block, and for results. */
-    static long estimateBufferBytes(long maxLineBytes) {
-        return 2 * maxLineBytes + BatchResultWriter.CHUNK_CAPACITY_BYTES;
+    static long estimateBufferBytes(RequestHead head, long maxLineBytes) {
+        return 2 * maxLineBytes + BatchResultWriter.computeChunkBytes(head);
     }
 
     void startStreaming() {

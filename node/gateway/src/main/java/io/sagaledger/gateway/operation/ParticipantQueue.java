@@ -56,8 +56,10 @@ public final class ParticipantQueue {
 
     /** How work arrives, which decides whether it can wait. */
     public enum Source {
-        /** A batch with a declared length, or a replay of events. It is never refused. */
+        /** A large batch with a declared length, or a replay of events. It is never refused. */
         FILE,
+        /** A batch of a few lines with a declared length. It waits like a file, but is interactive work. */
+        SMALL_BATCH,
         /** A batch of unknown length. It waits like a file after {@link #setStreamsWaiting}. */
         STREAM,
         SINGLE_REQUEST
@@ -152,6 +154,10 @@ public final class ParticipantQueue {
         if (workClass == WorkClass.DECISION || workClass == WorkClass.CONTROL_WRITE) {
             return DECISION_BURST_NANOS;
         }
+        if (source == Source.SMALL_BATCH) {
+            // Below the limit of single requests, so that many small batches cause no refusal.
+            return BURST_NANOS / 2;
+        }
         return source == Source.SINGLE_REQUEST && streamsWaiting ? DECISION_BURST_NANOS : BURST_NANOS;
     }
 
@@ -162,7 +168,7 @@ public final class ParticipantQueue {
 
     /** Returns whether load delays work from {@code source}, which includes repeating what a shard has refused. */
     public boolean canWait(Source source) {
-        return source == Source.FILE || (source == Source.STREAM && streamsWaiting);
+        return source == Source.FILE || source == Source.SMALL_BATCH || (source == Source.STREAM && streamsWaiting);
     }
 
     /** Sets whether another participant demands clearly more of the cluster, and is therefore the likelier cause of a shard's refusals. */

@@ -38,6 +38,21 @@ class ParticipantQueueTest {
     }
 
     @Test
+    void admitsSmallBatchesAheadOfFilesWithoutRefusingSingleRequests() {
+        ParticipantQueue queue = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0).getQueue(FIRST_BANK);
+        queue.setRate(1_000.0 * ParticipantQueue.WRITE_COST);
+
+        assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.NEW_WRITE, Source.FILE))
+                .isEqualTo(1);
+        assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.NEW_WRITE, Source.SMALL_BATCH))
+                .isEqualTo(50);
+        assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.NEW_WRITE, Source.SINGLE_REQUEST))
+                .isEqualTo(50);
+        assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.DECISION, Source.SMALL_BATCH))
+                .isEqualTo(200);
+    }
+
+    @Test
     void admitsTheOperatorsControlRequestsBeyondItsShare() {
         ParticipantQueue queue = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0).getQueue(Principal.OPERATOR);
         queue.setRate(1);
