@@ -9,7 +9,7 @@ its cycles only when no core was left. The target was 6 cores, with a p50 and a 
 
 ## Design
 
-[Architecture](../docs/architecture.md#threads) lists the steps. Reading, consensus, the workers and writing are in one order, so a hop waits for one cycle, and a node makes one write per peer and one sync per cycle.
+[Architecture](../docs/internals/architecture.md#threads) lists the steps. Reading, consensus, the workers and writing are in one order, so a hop waits for one cycle, and a node makes one write per peer and one sync per cycle.
 
 | Topic | Choice | Rejected |
 |---|---|---|

@@ -10,7 +10,7 @@ another such counter or window. The fixes did not converge, because the list of 
 
 ## Design
 
-A recovery draws a random id, and the transport delivers no replica's frame between different ids. [Consensus](../docs/consensus.md#forced-recovery) has the steps. The argument:
+A recovery draws a random id, and the transport delivers no replica's frame between different ids. [Consensus](../docs/internals/consensus.md#forced-recovery) has the steps. The argument:
 
 - State enters a recovery only through its participants, and they have left the old id before any log is read. Each replica waits for all of them, so it sees every log, term and incarnation that exists under the new id.
   From there on, Raft's own argument applies.

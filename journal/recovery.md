@@ -8,7 +8,7 @@ loss can still be in flight, and complete a quorum after C has recovered without
 
 ## Decisions
 
-The protocol is in [docs/consensus.md](../docs/consensus.md#recovery). These choices came from reasoning about
+The protocol is in [docs/consensus.md](../docs/internals/consensus.md#recovery). These choices came from reasoning about
 counterexamples, not from measurements.
 
 **Two rounds.** The disk cannot supply the new incarnation, so the first round learns the old one and the second

@@ -7,7 +7,7 @@ After 1 s every line was posted again on a new connection, so an endpoint that t
 
 ## Design
 
-[Architecture](../docs/architecture.md#relays) describes it. The alternatives in this table were argued, not built.
+[Architecture](../docs/internals/architecture.md#relays) describes it. The alternatives in this table were argued, not built.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -18,7 +18,7 @@ A bank with 500/s had no refusal in any of them, as on the machines. The run on 
 
 ## Fix
 
-`FloodDetector` ranks the participants by [demand](../../docs/admission.md#floods) instead of by admitted rate. If the load fits without the clearly heaviest, the others may exceed the share, and that excess is taken from the heaviest.
+`FloodDetector` ranks the participants by [demand](../../docs/internals/admission.md#floods) instead of by admitted rate. If the load fits without the clearly heaviest, the others may exceed the share, and that excess is taken from the heaviest.
 The load reports are unchanged, because the rate before a limit shows the demand, and each node corrects it from its own refusals. A node of 0.3.0 still applies the plain share.
 
 No rate is reserved by seniority. Two floods share equally, and a newcomer that asks for less than an established bank is not refused. In the model the steady loads of the last three rows have no refusal, and the flood gets most of the spare capacity.
@@ -34,9 +34,9 @@ No rate is reserved by seniority. Two floods share equally, and a newcomer that 
 After that fix, `noisy-neighbor` on nine cores still had 49,397 refusals of one steady bank, down from 368,775, in one run each.
 
 A run with counters on six cores had 10 shards, a steady bank at 60,000/s and a flood of 200,000/s for 20 s. All 13,722 refusals of the steady bank came from `ChannelWindow`, in the first 5 s: the flood's first second
-had made destinations [hot](../../docs/admission.md#a-hot-shard). The gateways had limited the flood by then, so the owners saw the steady bank as the heavier one, and no rule at an owner could have protected it.
+had made destinations [hot](../../docs/internals/admission.md#a-hot-shard). The gateways had limited the flood by then, so the owners saw the steady bank as the heavier one, and no rule at an owner could have protected it.
 
-- The gateways know the demands. They now [repeat](../../docs/admission.md#refusals-of-a-shard) a write that a shard or worker refuses for load, unless its participant is among the heaviest. The same run then had 15,997 refusals at the owners, and none at the steady bank.
+- The gateways know the demands. They now [repeat](../../docs/internals/admission.md#refusals-of-a-shard) a write that a shard or worker refuses for load, unless its participant is among the heaviest. The same run then had 15,997 refusals at the owners, and none at the steady bank.
 - A flood to one shard need not be the heaviest load in the cluster, and would crowd out those retries. So a full `ChannelWindow` still admits the participants that offer little to it.
 
 Cost: such a write can take 5 s longer to get its 429, with up to 26 attempts.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file per bug: who found it, how it showed, its cause, its fix and its test. F marks a tester's find, K a fault that the journal had admitted, L a lead and T a weak check.
-The README lists [those that are open](../../README.md#known-issues), and [leads](../leads.md) has the suspicions that nobody has run.
+The manual lists [those that are open](../../docs/known-issues.md), and [leads](../leads.md) has the suspicions that nobody has run.
 
 - [F1: A snapshot's history is dated at the replica's departure](F1-snapshot-misdates-segment.md)
 - [F2: The commands corrupted non-ASCII keys without a UTF-8 locale](F2-cli-corrupts-non-ascii-keys.md)

@@ -16,4 +16,4 @@ Found by a model that reviewed the checks.
 - That build and the case's more than twenty restarts run one after another, in the module that already takes longest.
 - It requires that no operation fails and that transfers never stop for 30 s. It has not been run beside the suite's other clusters, so its reliability there is unknown.
 
-CI covers the stored data and the logs of 0.3.0 through the [fixtures](../../docs/compatibility.md), but no cluster of mixed binaries. Run `bin/test-upgrade` before each release.
+CI covers the stored data and the logs of 0.3.0 through the [fixtures](../../docs/internals/compatibility.md), but no cluster of mixed binaries. Run `bin/test-upgrade` before each release.

@@ -23,9 +23,13 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/typescript/*</include>
+        <include>journal/**</include>
+        <include>node/gateway/src/main/resources/openapi.yaml</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -21,7 +21,7 @@ import java.util.zip.*;
 
 /**
  * Writes level4-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.4.0; see
- * docs/compatibility.md for the command.
+ * docs/internals/compatibility.md for the command.
  */
 final class ClusterFixtureGenerator {
     private static final ObjectMapper MAPPER = new ObjectMapper();

@@ -41,7 +41,7 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes level4-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.4.0; see
- * docs/compatibility.md for the command and the line format.
+ * docs/internals/compatibility.md for the command and the line format.
  */
 final class ReplayFixtureGenerator {
     private static final int STEP_COUNT = 2_400;

@@ -17,7 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,7 @@ class DistributionIT {
     private static final List<String> SITES = List.of("s1", "s2", "s3", "s4", "s5");
     private static final String DELETE_CACHE = "rm -f 'with space'/lib/node-*.aot*";
     private static final int EXIT_CODE_AFTER_SIGKILL = 137;
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^)#:\\s]+)[)#]");
 
     @TempDir
     private static Path directory;
@@ -58,6 +62,21 @@ class DistributionIT {
                 "deploy/sagaledger@.service")) {
             assertThat(directory.resolve("with space").resolve(file)).isNotEmptyFile();
         }
+    }
+
+    @Test
+    void containsTheTargetOfEveryRelativeLink() throws IOException {
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(directory.resolve("with space"))) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                RELATIVE_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+        assertThat(targets).isNotEmpty().allSatisfy(target -> assertThat(target).exists());
     }
 
     @Test

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes the archive that {@link FormatFixtureTest} opens. See docs/storage-format.md for the command. */
+/** Writes the archive that {@link FormatFixtureTest} opens. See docs/internals/storage-format.md for the command. */
 @EnabledIfSystemProperty(named = "fixture.output", matches = ".+")
 class FormatFixtureGenerator {
     /** The entry with the configuration lines that belong to the data. */

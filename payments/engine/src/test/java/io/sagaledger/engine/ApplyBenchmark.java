@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures one thread that applies transfers to the 20 shards of a node, then snapshots. History records are counted and
- * discarded. {@code docs/state-machine.md} has the command.
+ * discarded. {@code docs/internals/state-machine.md} has the command.
  */
 final class ApplyBenchmark implements HistoryWriter {
     private static final Sharding SHARDING = new Sharding(20);

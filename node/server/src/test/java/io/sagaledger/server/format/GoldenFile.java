@@ -60,7 +60,7 @@ public final class GoldenFile {
         }
         assertThat(lines)
                 .as(
-                        "the encodings in %s; if the change is intended, see 'Golden bytes' in docs/compatibility.md and run bin/update-golden-bytes",
+                        "the encodings in %s; if the change is intended, see 'Golden bytes' in docs/internals/compatibility.md and run bin/update-golden-bytes",
                         file)
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(file));
     }

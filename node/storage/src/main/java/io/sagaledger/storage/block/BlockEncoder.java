@@ -6,7 +6,7 @@ import io.sagaledger.codec.RowBatch;
 import io.sagaledger.storage.file.Checksums;
 
 /**
- * Encodes a block in columns, with one section per shape (docs/storage-format.md). It knows no field: a column that is all 0 is omitted,
+ * Encodes a block in columns, with one section per shape (docs/internals/storage-format.md). It knows no field: a column that is all 0 is omitted,
  * and one that is an earlier column plus a constant refers to that column. It reuses its memory.
  */
 public final class BlockEncoder {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
-/** The log of one shard with the outputs and snapshots of a release. docs/compatibility.md describes the lines. */
+/** The log of one shard with the outputs and snapshots of a release. docs/internals/compatibility.md describes the lines. */
 record Transcript(int shard, int shardCount, long keyHashSeed, List<Entry> entries, List<Snapshot> snapshots) {
     static final String EMPTY_FIELD = "-";
 
