@@ -39,6 +39,9 @@ public final class ForcedRecoveryPhase {
     private final Scheduler scheduler;
     private final SplittableRandom random;
 
+    /** The faults during the current recovery. Without one, the first request must suffice. */
+    private int faultCount;
+
     public ForcedRecoveryPhase(SimulatedCluster cluster, SplittableRandom random) {
         this.cluster = cluster;
         this.random = random;
@@ -90,6 +93,7 @@ public final class ForcedRecoveryPhase {
                 .filter(node -> !absent.contains(node))
                 .toList();
         Randoms.chooseElements(random, present, random.nextInt(1, 3)).forEach(this::requestRecovery);
+        faultCount = 0;
         scheduleFaults(present, absent);
         scheduler.runFor(MAX_FAULT_DELAY_NANOS);
         runStage();
@@ -129,6 +133,7 @@ public final class ForcedRecoveryPhase {
     }
 
     private void scheduleFault(Runnable fault) {
+        faultCount++;
         long earliestNanos = random.nextInt(4) == 0 ? 0 : 5 * SECOND;
         scheduler.scheduleTask(random.nextLong(earliestNanos, MAX_FAULT_DELAY_NANOS), fault);
     }
@@ -136,9 +141,10 @@ public final class ForcedRecoveryPhase {
     private void repeatInterruptedRequest() {
         for (int requestCount = 0; !scheduler.runUntil(this::isRecovered, REQUEST_INTERVAL_NANOS); requestCount++) {
             Invariant.LIVENESS.checkCondition(
-                    requestCount < MAX_REPEATED_REQUESTS,
-                    "the recovery is unfinished after requestCount=%s repetitions",
-                    requestCount);
+                    requestCount < (faultCount == 0 ? 0 : MAX_REPEATED_REQUESTS),
+                    "the recovery is unfinished after requestCount=%s repetitions and faultCount=%s",
+                    requestCount,
+                    faultCount);
             requestRecovery(Randoms.chooseElement(random, cluster.getNodes()));
         }
     }
