@@ -1347,10 +1347,11 @@ components:
       type: object
       description: The forced recovery to which a node belongs. Absent before the first one.
       additionalProperties: false
-      required: [id, established]
+      required: [id, established, loss_start_time]
       properties:
         id: {type: string}
         established: {type: boolean, description: 'Every shard has started its generation, so other nodes join without their data.'}
+        loss_start_time: {type: string, format: date-time, description: 'Later writes may be lost, by this recovery or an interrupted one that it repeats.'}
     RecoveryPlan:
       type: object
       additionalProperties: false

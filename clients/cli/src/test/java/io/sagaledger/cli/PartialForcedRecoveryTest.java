@@ -76,6 +76,12 @@ class PartialForcedRecoveryTest {
     }
 
     @Test
+    void printsTheLossStartOfARecoveryThatFinishedBeforeTheRepetition() {
+        assertThat(CommandOutput.captureOutput(0, createArguments()))
+                .contains("has no blocked recovery", "since 2027-02-01T00:00:09Z");
+    }
+
+    @Test
     void showsThePlanInADryRunAndForcesNothing() {
         forceStatuses.add(200);
 
@@ -148,12 +154,10 @@ class PartialForcedRecoveryTest {
             String body = switch (path) {
                 case "/v1/cluster" -> """
                     {"moves":[],"nodes":[{"id":"s1n1","host":"127.0.0.1","api_port":%1$d},{"id":"s2n1","host":"127.0.0.1","api_port":%1$d}]}""".formatted(exchange.getLocalAddress().getPort());
-                case "/v1/audit" -> """
-                    {"currencies":{},"losses":{"gaps":[{"shard":0,"start":"2027-02-01T00:00:09Z","end":"2027-02-01T01:00:00Z"}]}}""";
                 case "/v1/participants" -> "{\"participants\":[]}";
                 default ->
                     """
-                    {"blocked_shards":%3$s,"recovering_shards":%1$s,"recovery":{"id":"7f","established":%2$s},"recovery_plan":{"id":"7f",
+                    {"blocked_shards":%3$s,"recovering_shards":%1$s,"recovery":{"id":"7f","established":%2$s,"loss_start_time":"2027-02-01T00:00:09Z"},"recovery_plan":{"id":"7f",
                     "participants":["s1n1","s2n1"],"omitted_nodes":["s3n1"],"shards":[{"shard":0,"source":"s2n1","last_entry_time":"T","blocked":true}]}}""".formatted(
                             recovered ? "[]" : "[0]", recovered || starting, recovered || starting ? "[]" : "[0]");
             };

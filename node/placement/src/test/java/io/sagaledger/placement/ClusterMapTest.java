@@ -56,7 +56,7 @@ class ClusterMapTest {
     @Test
     void ignoresAMapThatWasCommittedBeforeAForcedRecovery() {
         Settings settings = Settings.EMPTY.withProperties(Map.of("cluster_map.id", ClusterMapCodec.encodeText(MOVING)));
-        var forced = new RecoveryIdentity(7, 20_000, 7, 20_000, Set.of(0L));
+        var forced = new RecoveryIdentity(7, 20_000, 7, 20_000, Set.of(0L), 0);
 
         assertThat(new ControlClient("id", RecoveryIdentity.INITIAL, null, () -> INITIAL)
                         .selectNewestMap(settings)

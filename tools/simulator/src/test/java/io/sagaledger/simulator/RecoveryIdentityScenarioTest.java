@@ -176,6 +176,40 @@ class RecoveryIdentityScenarioTest {
     }
 
     @Test
+    void keepsTheLossStartOfAnInterruptedRecovery() {
+        RecoveryPlan interrupted = scenario.planRecovery("s5n1");
+        crashNodes("s3n1", "s4n1");
+        scenario.runUntil(() -> Scenario.runsRecovery(scenario.getNode("s5n1"), interrupted), Scenario.TIMEOUT_NANOS);
+        crashNodes("s5n1");
+        startNodes("s1n1", "s2n1", "s3n1", "s4n1");
+        depositAmount("s1n1", 7);
+        startNodes("s5n1");
+        scenario.runFor(6 * SECOND);
+
+        RecoveryPlan repetition = scenario.forceRecovery("s5n1");
+
+        assertThat(getEarliestLogEndMillis(repetition)).isGreaterThan(getEarliestLogEndMillis(interrupted));
+        assertThat(scenario.getNode("s1n1").getStartupRecovery().lossStartMillis())
+                .isEqualTo(getEarliestLogEndMillis(interrupted));
+    }
+
+    @Test
+    void omitsTheLossStartOfAnEstablishedRecovery() {
+        RecoveryPlan first = scenario.forceRecovery("s5n1");
+        depositAmount("s3n1", 7);
+        scenario.runFor(2 * SECOND);
+        scenario.getNode("s5n1").wipeDisk();
+        startNodes("s5n1");
+        scenario.runFor(10 * SECOND);
+
+        RecoveryPlan second = scenario.forceRecovery("s5n1");
+
+        assertThat(second.state().identity().lossStartMillis())
+                .isEqualTo(getEarliestLogEndMillis(second))
+                .isGreaterThan(first.state().identity().lossStartMillis());
+    }
+
+    @Test
     void finishesWithoutRepetitionAfterARestartOfAllParticipants() {
         scenario.forceRecovery("s5n1");
         crashNodes("s3n1", "s4n1", "s5n1");
@@ -304,6 +338,13 @@ class RecoveryIdentityScenarioTest {
         crashNodes("s5n1");
         scenario.runFor(SECOND);
         startNodes("s3n1", "s4n1");
+    }
+
+    private static long getEarliestLogEndMillis(RecoveryPlan plan) {
+        return plan.sources().stream()
+                .mapToLong(source -> source.last().timeMillis())
+                .min()
+                .orElseThrow();
     }
 
     private void depositAmount(String node, long amount) {

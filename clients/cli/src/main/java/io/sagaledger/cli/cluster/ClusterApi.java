@@ -48,7 +48,7 @@ final class ClusterApi implements AutoCloseable {
             @Nullable Recovery recovery,
             @Nullable RecoveryPlan recoveryPlan) {}
 
-    record Recovery(String id, boolean established) {}
+    record Recovery(String id, boolean established, String lossStartTime) {}
 
     record RecoveryPlan(String id, List<String> participants, List<String> omittedNodes, List<LogSource> shards) {}
 

@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,14 +83,18 @@ final class ForceRecoveryCommand implements Callable<Integer> {
 
     private int forceRecovery(List<ClusterApi> clients, List<ClusterApi.Node> nodes)
             throws IOException, InterruptedException {
-        List<NodeState> candidates = listCoordinators(clients, nodes);
+        List<NodeState> states = readSelectedStates(clients, nodes);
+        List<NodeState> candidates = states.stream()
+                .filter(NodeState::canCoordinate)
+                .sorted(Comparator.comparing(node -> !node.isPending()))
+                .toList();
         List<String> refusals = new ArrayList<>();
         for (NodeState candidate : candidates) {
             try {
                 Optional<ClusterApi.RecoveryPlan> plan = candidate.client().forceRecovery(candidate.node(), dryRun);
                 return plan.isPresent()
                         ? followPlan(clients, nodes, plan.get())
-                        : resumePendingRecovery(clients, candidates);
+                        : resumePendingRecovery(clients, states);
             } catch (RefusedException refusal) {
                 // A node that is cut off must not prevent the recovery of the others. A refused plan is the same at
                 // every node.
@@ -111,11 +115,11 @@ final class ForceRecoveryCommand implements Callable<Integer> {
         if (!refusals.isEmpty()) {
             throw new IOException("no recovery was forced: " + String.join("; ", refusals));
         }
-        return resumePendingRecovery(clients, List.of());
+        return resumePendingRecovery(clients, states);
     }
 
-    /** Returns the nodes that are blocked or in a pending recovery, the latter first. */
-    private List<NodeState> listCoordinators(List<ClusterApi> clients, List<ClusterApi.Node> nodes)
+    /** Waits up to {@link #BLOCKING_DELAY} for a recovering node to become blocked. */
+    private List<NodeState> readSelectedStates(List<ClusterApi> clients, List<ClusterApi.Node> nodes)
             throws IOException, InterruptedException {
         List<ClusterApi.Node> selected = nodes.stream()
                 .filter(node -> nodeId == null || node.id().equals(nodeId))
@@ -135,10 +139,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
         if (states.isEmpty()) {
             throw new IOException(nodeId == null ? "no node answers" : "node=%s does not answer".formatted(nodeId));
         }
-        return states.stream()
-                .filter(NodeState::canCoordinate)
-                .sorted(Comparator.comparing(node -> !node.isPending()))
-                .toList();
+        return states;
     }
 
     private int followPlan(List<ClusterApi> clients, List<ClusterApi.Node> nodes, ClusterApi.RecoveryPlan plan)
@@ -152,7 +153,9 @@ final class ForceRecoveryCommand implements Callable<Integer> {
         List<ClusterApi.Node> participants = nodes.stream()
                 .filter(node -> plan.participants().contains(node.id()))
                 .toList();
-        if (!awaitRecovery(clients, participants, recovery -> recovery.id().equals(plan.id()))) {
+        Optional<ClusterApi.Recovery> finished =
+                awaitRecovery(clients, participants, recovery -> recovery.id().equals(plan.id()));
+        if (finished.isEmpty()) {
             return RootCommand.EXIT_OUTCOME_UNKNOWN;
         }
         Set<Integer> forcedShards = plan.shards().stream()
@@ -162,7 +165,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
         System.out.printf(
                 "Forced the recovery of shards %s on %s, with recovery_id=%s.%n",
                 forcedShards, String.join(", ", plan.participants()), plan.id());
-        printLostControls(forcedShards::contains);
+        printLostControls(finished.get());
         return 0;
     }
 
@@ -175,23 +178,31 @@ final class ForceRecoveryCommand implements Callable<Integer> {
                 .toList();
         if (pendingNodes.isEmpty() || dryRun) {
             System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
+            // The recovery of an interrupted command can finish before the repetition.
+            states.stream()
+                    .flatMap(node -> Stream.ofNullable(node.state().recovery()))
+                    .findFirst()
+                    .ifPresent(recovery -> System.out.printf(
+                            "The last forced recovery has recovery_id=%s, and can have lost the token revocations, freezes, closures and limits since %s. Repeat them unless you have done so.%n",
+                            recovery.id(), recovery.lossStartTime()));
             return 0;
         }
-        if (!awaitRecovery(clients, pendingNodes, _ -> true)) {
+        Optional<ClusterApi.Recovery> finished = awaitRecovery(clients, pendingNodes, _ -> true);
+        if (finished.isEmpty()) {
             return RootCommand.EXIT_OUTCOME_UNKNOWN;
         }
         System.out.println("The forced recovery of an earlier command has finished.");
-        printLostControls(_ -> true);
+        printLostControls(finished.get());
         return 0;
     }
 
-    private void printLostControls(IntPredicate isForcedShard) throws IOException, InterruptedException {
+    private void printLostControls(ClusterApi.Recovery recovery) throws IOException, InterruptedException {
         LostControlsReport.printReport(
-                List.of(connection.createConfig(), connection.createInitialTokenConfig()), isForcedShard);
+                List.of(connection.createConfig(), connection.createInitialTokenConfig()), recovery);
     }
 
-    /** Returns whether all {@code nodes} have recovered their replicas in an established recovery that {@code isExpected} before the timeout. */
-    private boolean awaitRecovery(
+    /** Waits until all {@code nodes} have recovered their replicas in an established recovery that {@code isExpected}. Returns it, or an empty result at the timeout. */
+    private Optional<ClusterApi.Recovery> awaitRecovery(
             List<ClusterApi> clients, List<ClusterApi.Node> nodes, Predicate<ClusterApi.Recovery> isExpected)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime()
@@ -209,16 +220,16 @@ final class ForceRecoveryCommand implements Callable<Integer> {
                         && isExpected.test(recovery)
                         && node.state().recoveringShards().isEmpty()) {
                     remaining.remove(node.node());
+                    if (remaining.isEmpty()) {
+                        return Optional.of(recovery);
+                    }
                 }
-            }
-            if (remaining.isEmpty()) {
-                return true;
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
                 System.err.printf(
                         "The recovery has not finished on nodes=%s, which may still be restarting or copying. Start any that is down and repeat this command; without it, a repetition gives up its data.%n",
                         remaining.stream().map(ClusterApi.Node::id).toList());
-                return false;
+                return Optional.empty();
             }
             Thread.sleep(POLL_INTERVAL);
         }

@@ -1,21 +1,14 @@
 package io.sagaledger.cli.cluster;
 
-import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
 import java.net.HttpURLConnection;
-import java.time.Instant;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BinaryOperator;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Says which controls a forced recovery can have undone. The lost writes are unknown, so it names their time and what is in force. */
@@ -24,26 +17,25 @@ final class LostControlsReport {
 
     private LostControlsReport() {}
 
-    /** Reads the details with the first of {@code configs} whose token is valid, because the recovery can have lost a rotation. */
-    static void printReport(List<ClientConfig> configs, IntPredicate isForcedShard) throws InterruptedException {
+    /** Reads the tokens with the first of {@code configs} whose token is valid, because the recovery can have lost a rotation. */
+    static void printReport(List<ClientConfig> configs, ClusterApi.Recovery recovery) throws InterruptedException {
         System.out.println(
                 "Recent token revocations, suspensions, freezes, closures, limits and quotas may be lost. Repeat them now.");
-        System.out.print(readDetails(configs, isForcedShard));
+        System.out.printf(
+                "The operator and every participant must repeat each freeze, closure and limit that they set since %s.%n",
+                recovery.lossStartTime());
+        System.out.print(readTokens(configs));
         System.out.println("Run 'sagaledger operator list' to see which operators' tokens are valid.");
         System.out.println("Run 'sagaledger audit --deep' to see which transfers were lost.");
     }
 
-    private static String readDetails(List<ClientConfig> configs, IntPredicate isForcedShard)
-            throws InterruptedException {
+    private static String readTokens(List<ClientConfig> configs) throws InterruptedException {
         String tokenWarning = "";
         for (ClientConfig config : configs) {
             try (SagaledgerClient client = new SagaledgerClient(config)) {
                 return tokenWarning
-                        + client.getAudit(false)
-                                .thenCombine(
-                                        client.listParticipants(),
-                                        (audit, participants) -> formatAccountControls(audit, isForcedShard)
-                                                + formatTokens(participants))
+                        + client.listParticipants()
+                                .thenApply(LostControlsReport::formatTokens)
                                 .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
             } catch (ExecutionException | TimeoutException exception) {
                 if (!(exception.getCause() instanceof SagaledgerException problem)
@@ -56,26 +48,10 @@ final class LostControlsReport {
             }
         }
         return tokenWarning
-                + "Once every shard serves, 'sagaledger audit' shows the times whose writes are lost, and 'sagaledger participant list' the valid tokens.%n"
-                        .formatted();
+                + "Once every shard serves, 'sagaledger participant list' shows the valid tokens.%n".formatted();
     }
 
-    static String formatAccountControls(Audit audit, IntPredicate isForcedShard) {
-        List<Audit.Gap> gaps =
-                audit.losses() == null ? List.of() : audit.losses().gaps();
-        Map<Integer, Instant> latestStartsByShard = gaps.stream()
-                .filter(gap -> isForcedShard.test(gap.shard()))
-                .collect(Collectors.toMap(
-                        Audit.Gap::shard,
-                        gap -> Instant.parse(gap.start()),
-                        BinaryOperator.maxBy(Comparator.<Instant>naturalOrder())));
-        return latestStartsByShard.isEmpty()
-                ? ""
-                : "The operator and every participant must repeat each freeze, closure and limit that they set since %s.%n"
-                        .formatted(Collections.min(latestStartsByShard.values()));
-    }
-
-    static String formatTokens(List<Participant.Summary> participants) {
+    private static String formatTokens(List<Participant.Summary> participants) {
         String lines = participants.stream()
                 .filter(participant -> !participant.tokenIds().isEmpty())
                 .map(participant -> "  %s: %s%n".formatted(participant.name(), participant.tokenIds()))

@@ -20,7 +20,7 @@ class ClusterReportTest {
                 List.of(),
                 List.of(),
                 null,
-                new ClusterApi.Recovery("7f", false),
+                new ClusterApi.Recovery("7f", false, "2027-02-01T00:00:09Z"),
                 null);
         var report = new ClusterReport(new ClusterApi.Placement(1, 5, List.of(), List.of()), Map.of("s1n1", state));
 

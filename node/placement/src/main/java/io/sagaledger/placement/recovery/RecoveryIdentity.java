@@ -13,9 +13,11 @@ import java.util.TreeSet;
  * @param id random, or 0 for a cluster without a forced recovery
  * @param baseId the newest recovery that is known to be established: this one, or else an ancestor
  * @param ancestorIds the recoveries that this one replaces
+ * @param lossStartMillis the log time after which this recovery, or a pending one that it repeats, can have lost writes
  */
-public record RecoveryIdentity(long id, long generation, long baseId, long baseGeneration, Set<Long> ancestorIds) {
-    public static final RecoveryIdentity INITIAL = new RecoveryIdentity(0, 0, 0, 0, Set.of());
+public record RecoveryIdentity(
+        long id, long generation, long baseId, long baseGeneration, Set<Long> ancestorIds, long lossStartMillis) {
+    public static final RecoveryIdentity INITIAL = new RecoveryIdentity(0, 0, 0, 0, Set.of(), 0);
 
     /** Sorts {@code ancestorIds}, so that the encoding is deterministic. */
     public RecoveryIdentity {
@@ -36,7 +38,7 @@ public record RecoveryIdentity(long id, long generation, long baseId, long baseG
     }
 
     RecoveryIdentity toEstablished() {
-        return new RecoveryIdentity(id, generation, id, generation, ancestorIds);
+        return new RecoveryIdentity(id, generation, id, generation, ancestorIds, lossStartMillis);
     }
 
     /** Returns whether this is the recovery {@code otherId} or one that replaces it. */
@@ -50,7 +52,8 @@ public record RecoveryIdentity(long id, long generation, long baseId, long baseG
                 message.getGeneration(),
                 message.getBaseId(),
                 message.getBaseGeneration(),
-                Set.copyOf(message.getAncestorIdsList()));
+                Set.copyOf(message.getAncestorIdsList()),
+                message.getLossStartMillis());
     }
 
     RecoveryIdentityMessage toMessage() {
@@ -60,6 +63,7 @@ public record RecoveryIdentity(long id, long generation, long baseId, long baseG
                 .setBaseId(baseId)
                 .setBaseGeneration(baseGeneration)
                 .addAllAncestorIds(ancestorIds)
+                .setLossStartMillis(lossStartMillis)
                 .build();
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Derives a {@link RecoveryPlan} from the inventories of the nodes that answer. It throws {@link PlacementException} if there is none. */
 final class RecoveryPlanner {
@@ -90,8 +91,8 @@ final class RecoveryPlanner {
                 newestMap.addresses(),
                 newestMap.drainedNodes(),
                 Map.of());
-        return Optional.of(
-                new RecoveryPlan(new RecoveryState(createIdentity(recoveryId), participantNodes, map), sources));
+        return Optional.of(new RecoveryPlan(
+                new RecoveryState(createIdentity(recoveryId, sources), participantNodes, map), sources));
     }
 
     private List<RecoveryPlan.Source> listLogs(int shard) {
@@ -127,7 +128,22 @@ final class RecoveryPlanner {
         return voters;
     }
 
-    private RecoveryIdentity createIdentity(long recoveryId) {
+    /** A shard that has started the generation of an interrupted recovery is no longer blocked, and its log ends after the writes that it lost. */
+    private long computeLossStartMillis(List<RecoveryPlan.Source> sources) {
+        return LongStream.concat(
+                        sources.stream()
+                                .filter(RecoveryPlan.Source::blocked)
+                                .mapToLong(source -> source.last().timeMillis()),
+                        participants.stream()
+                                .map(Inventory::identity)
+                                .filter(identity ->
+                                        identity.id() != base.baseId() && identity.continuesRecovery(base.baseId()))
+                                .mapToLong(RecoveryIdentity::lossStartMillis))
+                .min()
+                .orElseThrow();
+    }
+
+    private RecoveryIdentity createIdentity(long recoveryId, List<RecoveryPlan.Source> sources) {
         Set<Long> ancestorIds = new HashSet<>(base.ancestorIds());
         ancestorIds.add(base.baseId());
         for (Inventory inventory : participants) {
@@ -138,6 +154,12 @@ final class RecoveryPlanner {
         long[] wallMillis =
                 participants.stream().mapToLong(Inventory::wallMillis).sorted().toArray();
         long generation = Generations.selectForcedTerm(maxTerm, wallMillis[wallMillis.length / 2], recoveryId);
-        return new RecoveryIdentity(recoveryId, generation, base.baseId(), base.baseGeneration(), ancestorIds);
+        return new RecoveryIdentity(
+                recoveryId,
+                generation,
+                base.baseId(),
+                base.baseGeneration(),
+                ancestorIds,
+                computeLossStartMillis(sources));
     }
 }

@@ -92,7 +92,12 @@ final class ClusterJson {
         unreachablePeers.stream().map(NodeIds::format).forEach(root.putArray("unreachable_peers")::add);
         consensus.listBlockedRecoveries().forEach(root.putArray("blocked_shards")::add);
         if (recovery.id() != 0) {
-            root.putObject("recovery").put("id", recovery.formatId()).put("established", recovery.isEstablished());
+            root.putObject("recovery")
+                    .put("id", recovery.formatId())
+                    .put("established", recovery.isEstablished())
+                    .put(
+                            "loss_start_time",
+                            Instant.ofEpochMilli(recovery.lossStartMillis()).toString());
         }
         if (tls != null) {
             putTlsState(root.putObject("tls"), tls);
