@@ -69,3 +69,14 @@ These are from a shared, busy 32-core machine with five nodes, five shards and S
 **A restart needed the archive.** A shard writes its recent keys as a run only when their tables are full, and a start rebuilds those tables from history. With few
 keys per `local_history_hours`, that history had left the node. One node on [separate machines](soak.md) took 38 s to open its shards, against 4 s without an archive, and in a test
 with an outage its key checks failed. A replica now writes its tables before it drops their history.
+
+## Reads beside a flood
+
+This table is from one run with 20 shards, 512 MiB heaps and 110,000 transfers, of which about 95% had left the nodes. The store had TLS and a round trip of 40 ms.
+
+| Measure | Result |
+|---|---|
+| Read by id, with an unexpired key | p50 57 ms, maximum of 25 reads 95 ms |
+| The same while another participant has up to 12,000 such reads open | p50 61 ms, maximum 72 ms |
+| Retry of an archived transfer | p50 122 ms |
+| Statement page of 1,000 entries | 0.9 s |
