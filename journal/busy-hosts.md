@@ -1,7 +1,7 @@
 # Why one site's faults failed requests on busy hosts
 
 [A check](soak.md) on 5 x 3 machines with CPU steal had up to 1.5 M misses per fault, where [earlier runs](site-faults.md#results-on-quiet-machines) had none. These runs
-looked for the causes, with the method of [docs/scaling.md](../docs/scaling.md#one-sites-faults). The machines averaged 0.7 to 1.1 cores of steal, and one to five of them had over 2.
+looked for the causes, with the method of [cluster-results.md](cluster-results.md#one-sites-faults). The machines averaged 0.7 to 1.1 cores of steal, and one to five of them had over 2.
 Replacing all 15 did not change that.
 
 That check had these results:

@@ -52,7 +52,7 @@ Storage alone costs about twice as much when full, which adds 1 to 1.5 µs to a 
 
 ## A full shard in a cluster
 
-`bench --preload-keys` fills one shard through the API; [docs/scaling.md](../docs/scaling.md#a-days-keys) has the four runs, at 74 to 128%
+`bench --preload-keys` fills one shard through the API; [cluster-results.md](cluster-results.md#a-days-keys) has the four runs, at 74 to 128%
 of the initial rate. They needed no change to the index. The preload takes 5 to 8 minutes and leaves 17 GB on each replica.
 
 - **Speed means the maximum rate.** Latency at a fixed rate is mostly round trips, and would hide a slower index.

@@ -4,7 +4,7 @@
 
 On 5 x 3 machines with MTU 1500 and TLS, `f2ea448` finished 16,000 of 60,000 transfers/s at 0.1% loss and changed owners 551 times.
 One CUBIC connection carried a third of what a node pair needs, and heartbeats waited behind the entries. A bandwidth cap 10% below
-the need did the same. [docs/network.md](../docs/internals/network.md) describes the result, and [docs/scaling.md](../docs/scaling.md#bad-networks)
+the need did the same. [docs/network.md](../docs/internals/network.md) describes the result, and [cluster-results.md](cluster-results.md#bad-networks)
 has its figures.
 
 ## The candidates

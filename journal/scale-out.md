@@ -1,6 +1,6 @@
 # Scale-out of the rebuilt data path
 
-The target was 4,000,000 transfers/s on 5 x 10 machines of 8 cores. It was missed. [docs/scaling.md](../docs/scaling.md#scale-out) has the method and the
+The target was 4,000,000 transfers/s on 5 x 10 machines of 8 cores. It was missed. [cluster-results.md](cluster-results.md#scale-out) has the method and the
 summary, and [separate-machines.md](separate-machines.md#scale-out-of-010) the figures of 0.1.0. All runs used `2dc87c43`, and no report had a violation.
 
 ## Every run

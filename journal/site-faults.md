@@ -1,7 +1,7 @@
 # One site's faults on separate machines
 
 The health state, the carrier failover and admission by quorum had run only on one host and in the simulator. These are their first runs on
-5 x 3 machines, with the method of [docs/scaling.md](../docs/scaling.md#bad-networks). Each figure is one run, and is the p99 of one second at
+5 x 3 machines, with the method of [cluster-results.md](cluster-results.md#bad-networks). Each figure is one run, and is the p99 of one second at
 the worst of the other sites unless stated. The first run, on `b04b565b`, had no miss at another site in 16 faults.
 
 ## UDP blocked into one site, at 0.1% loss

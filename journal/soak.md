@@ -82,7 +82,7 @@ suffices. The shorter wait for an absent site only starts a generation more ofte
 ## Two hours
 
 A later run used new machines of the same kind and the nodes of `08c8b287`. Its generators had `81207b89`, without which `bench` reports every expired key as a violation.
-[docs/scaling.md](../docs/scaling.md#a-long-run-with-an-archive) has the totals. The tables cover two hours. A fault lasts about 30 s unless stated, and its misses include the following minute.
+[cluster-results.md](cluster-results.md#a-long-run-with-an-archive) has the totals. The tables cover two hours. A fault lasts about 30 s unless stated, and its misses include the following minute.
 
 | Minute | Fault | Misses |
 |---|---|---|
