@@ -3,7 +3,7 @@
 ## Problem
 
 `peak` has 8 banks, long batch streams and no receiving bank, so it hides every cost that grows with the number of banks. `bench` allowed 64 participants,
-with a thread and a port each. [Benchmarking](../docs/benchmarking.md#banks-traffic) defines the traffic that replaces this.
+with a thread and a port each. [The load generator](../docs/internals/bench.md#banks-traffic) defines the traffic that replaces this.
 
 ## Decisions
 
