@@ -8,6 +8,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [One file per bug](bugs/README.md)
 - [Leads and weak checks](leads.md)
 - [What the fixes of 0.4.0 cost](fix-costs.md)
+- [The changes of 0.2.0 to 0.4.0 in full](release-details.md)
 
 ## Payments
 
@@ -134,6 +135,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md)
 - [Runs of the rebuilt data path](data-path-results.md)
 - [Separate machines](separate-machines.md)
+- [Results of 0.3.0 on separate machines](cluster-results.md)
 - [Scale-out of the rebuilt data path](scale-out.md)
 
 ## Tests and reviews
