@@ -30,3 +30,15 @@ One run of the whole suite on two cores, beside other work on the host, took 2:0
 | `ContinuousBackupTest.restoresToTimeWithinTheOutage` got unknown outcomes | Probably its second cluster, beside the first | It stops the first, and passed in one run on two cores. |
 | In that run, `namesDamagedOrMissingObject` saw a restore succeed, whose pins then failed another case | Shard 2 had two first bases, 0.8 s apart, and the restore used the intact one | It deletes the earlier bases in its copy. Not run again on two cores. |
 | `FloodProcessTest.quotasHoldUnderAFloodAndAReleaseEndsEveryHold` counted no created account, and its holds then failed the other case | Unknown | The class passed alone on two cores. |
+
+## With all modules at once
+
+Three cases failed in the first whole run of the parallel suite, at a load average of up to 270.
+
+| Test | Cause | Change |
+|---|---|---|
+| `StaleUpdateTest.refusesUpdatesThatWereInSocketsOrTheAcceptQueueDuringAPause` got 200 for a batch's update, twice | Its client ran on the event loops that the test pauses, so it sent the update only after the pause, and raced the gateway's next two ticks. | Clients have their own loop, so the update now waits in the socket. |
+| `EventStreamTest.keepsReadingItsPositionWhileClientIsSlow` timed out after 60 s | It took 51 s alone. The fake backend answered the feed at once and without end, so that loop ran its timers about once a second. | The history ends, and the case takes 5 s. |
+| `PeerTransportTest.keepsTheSessionOfAnExpiredCertificateUntilItsAuthorityIsRetired` had no session | Inferred: the setup used up the certificate's 4 s before the first handshake. | It issues the certificate last, and waits for the session. |
+
+In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out at a load average of 180, and `DistributionIT` saw `node --version` end with SIGUSR1. None has a known cause or has recurred.

@@ -331,7 +331,10 @@ class EventStreamTest extends EventTestBase {
                 if (read.limit() == 0) {
                     renewals.countDown();
                 }
-                return FakeBackend.createFullPage(transfers, read.offset());
+                // An endless history would keep the feed's event loop too busy for its timers.
+                return read.offset() < 100_000
+                        ? FakeBackend.createFullPage(transfers, read.offset())
+                        : Response.EventPage.createEmpty(read.offset());
             }
             return null;
         };

@@ -39,6 +39,10 @@ abstract class GatewayTestBase {
 
     final FakeBackend backend = new FakeBackend();
     final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, GatewayTestBase::createWrappedHandler);
+
+    /** On the gateway's own event loops, a client could not write while a test pauses those. */
+    final EventLoopGroup clientLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
     final HttpClient client =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     HistoryOrigin historyOrigin = FakeBackend.HISTORY_ORIGIN;
@@ -63,6 +67,7 @@ abstract class GatewayTestBase {
         // Every test also checks that no reservation outlives its connection and its operations.
         assertThat(backend.waitUntilReleased(memoryBudget)).isZero();
         eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        clientLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
     final void restartGateway(GatewayLimits limits, SslContext sslContext) throws IOException {
@@ -136,7 +141,7 @@ abstract class GatewayTestBase {
 
     final DuplexClient openStream(boolean http2, String token, HttpMethod method, String uri) {
         return new DuplexClient(
-                eventLoops, gateway.getAddress(), http2, DuplexClient.createRequest(method, uri, token));
+                clientLoops, gateway.getAddress(), http2, DuplexClient.createRequest(method, uri, token));
     }
 
     final Socket sendRaw(String request) throws IOException {

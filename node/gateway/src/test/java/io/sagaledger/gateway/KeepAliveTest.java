@@ -27,6 +27,6 @@ class KeepAliveTest extends GatewayTestBase {
     private DuplexClient openWithKeepAlive(boolean http2, HttpMethod method, String uri) {
         HttpRequest request = DuplexClient.createRequest(method, uri, FakeBackend.OPERATOR_TOKEN);
         request.headers().set("Sagaledger-Keep-Alive", "?1");
-        return new DuplexClient(eventLoops, gateway.getAddress(), http2, request);
+        return new DuplexClient(clientLoops, gateway.getAddress(), http2, request);
     }
 }

@@ -347,14 +347,16 @@ class PeerTransportTest {
     @Test
     void keepsTheSessionOfAnExpiredCertificateUntilItsAuthorityIsRetired() throws Exception {
         CertificateAuthority authority = new CertificateAuthority("test");
+        var acceptorTls = new AtomicReference<>(createTls(authority, "node2"));
+        var acceptorAddress = startReloadableAcceptor(acceptorTls::get);
         TlsIdentity identity = authority
                 .issueCredentials("node1", "localhost", Duration.ofSeconds(4))
                 .parseIdentity();
-        var acceptorTls = new AtomicReference<>(createTls(authority, "node2"));
         PeerTransport dialer =
                 createTransport(createConfig(DIALER, new PeerTls(List.of(authority.getCertificate()), identity)));
-        dialer.setPeerAddress(ACCEPTOR, startReloadableAcceptor(acceptorTls::get));
+        dialer.setPeerAddress(ACCEPTOR, acceptorAddress);
         Instant expiryTime = identity.chain().getFirst().getNotAfter().toInstant();
+        waitUntil(() -> dialer.isConnected(ACCEPTOR));
         waitUntil(() -> Instant.now().isAfter(expiryTime.plusMillis(300)));
         assertThat(dialer.isConnected(ACCEPTOR)).isTrue();
 

@@ -17,7 +17,8 @@ class BenchOptionsTest {
         long heapMebibytes = parseOptions("--workload=peak --rate=1 --accounts=10000000 --nodes-per-site=1")
                 .computeNodeHeapMebibytes();
 
-        // The memory plan of docs/scaling.md: the state gets 70% of the pool, and a fifth of that is reserved for
+        // The memory plan of docs/internals/placement.md: the state gets 70% of the pool, and a fifth of that is
+        // reserved for
         // sagas.
         double accountMebibytes = (heapMebibytes * 7 / 8.0 - 160 - 2 * 60) * 0.7 * 0.8;
         assertThat(accountMebibytes).isGreaterThan(10_000_000 * 72.0 / (1 << 20));

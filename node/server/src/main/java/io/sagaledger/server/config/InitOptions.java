@@ -65,7 +65,7 @@ public record InitOptions(
         return addresses;
     }
 
-    /** Returns the default worker count for {@code hosts} that each have {@code coresPerHost}. It is the best of docs/scaling.md for 4 and 8 cores. */
+    /** Returns the default worker count for {@code hosts} that each have {@code coresPerHost}. It is the best of journal/cluster-results.md for 4 and 8 cores. */
     public static int selectWorkerCount(int nodesPerSite, List<String> hosts, int coresPerHost) {
         long nodeCount = (long) nodesPerSite * NodeIds.SITE_COUNT;
         return (long) coresPerHost * Set.copyOf(hosts).size() >= LARGE_NODE_CORES * nodeCount

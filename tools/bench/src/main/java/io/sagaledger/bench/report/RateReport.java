@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The figures of one offered rate. docs/benchmarking.md defines each field. */
+/** The figures of one offered rate. docs/internals/bench.md defines each field. */
 public record RateReport(
         double offeredPerS,
         double completedPerS,

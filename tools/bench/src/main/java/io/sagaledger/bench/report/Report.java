@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run, in the shape of its JSON file. docs/benchmarking.md defines each field. */
+/** The result of a run, in the shape of its JSON file. docs/internals/bench.md defines each field. */
 public record Report(
         @JsonUnwrapped RunSettings settings,
         @JsonUnwrapped RateReport headline,

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the time of one measured interval went, by the metrics of all nodes. docs/benchmarking.md defines each field.
+ * Where the time of one measured interval went, by the metrics of all nodes. docs/internals/bench.md defines each field.
  *
  * @param sagaCount the sagas that the cluster finished, whichever generator sent them
  * @param networkLimits empty unless the round trips between all sites are known

@@ -4,7 +4,7 @@ import io.sagaledger.bench.cluster.Fault;
 import java.util.List;
 import java.util.Locale;
 
-/** The generated workloads. docs/benchmarking.md describes their traffic. */
+/** The generated workloads. docs/internals/bench.md describes their traffic. */
 public enum Workload {
     TRANSFERS(60_000),
     PEAK(60_000),

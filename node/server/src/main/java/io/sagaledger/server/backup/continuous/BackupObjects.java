@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The backup objects of one shard of one cluster. docs/backup.md has the layout. Every method blocks. */
+/** The backup objects of one shard of one cluster. docs/internals/archive.md has the layout. Every method blocks. */
 record BackupObjects(ObjectStore store, String clusterId, int shard) {
     private static final String BASES = "backup/bases/";
     private static final String PARTS = "backup/parts/";
