@@ -180,7 +180,8 @@ public final class MessageConsumer implements AutoCloseable {
             }
             sitePermit.acquire();
             try {
-                if (nodes.size() == 1) {
+                if (permitsBySite.size() == 1) {
+                    // No other site has answered, so this may remain the only stream.
                     node.sendRequest(STREAM_REQUEST, new Failover(1, Exchange::abortExchange), this::readLines);
                 } else {
                     // The cluster sends the messages of a silent stream through another one, so nothing waits for its

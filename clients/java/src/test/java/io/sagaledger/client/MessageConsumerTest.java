@@ -80,6 +80,23 @@ class MessageConsumerTest implements MessageHandler {
         }
     }
 
+    /** The timeout is below the idle timeout of an unmonitored stream. */
+    @Test
+    @Timeout(20)
+    void replacesASilentStreamIfAllNodesAreInOneSite() throws Exception {
+        try (var first = createNode("s1", HEAD, HEAD + NOTICE);
+                var second = createNode("s1", HEAD, HEAD + NOTICE)) {
+            first.setKeepAliveMillis(Long.MAX_VALUE);
+            second.setKeepAliveMillis(Long.MAX_VALUE);
+            try (var client =
+                            new SagaledgerClient(new ClientConfig(List.of(first.getUrl(), second.getUrl()), "token"));
+                    var consumer = client.openMessageConsumer(this)) {
+                consumer.awaitConnection();
+                assertThat(notices.take().transferId()).isEqualTo("b");
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"'status':503,'code':'no_quorum'", "'status':408,'code':'acknowledgement_timeout'"})
     void reopensAStreamAfterATemporaryError(String problem) throws Exception {
