@@ -51,7 +51,10 @@ Each cluster had ten cores of a 32-core machine, and up to three ran at once. Ol
 | 600 shards | 864; 8,213; 12,484 | 84,082; 94,020; 84,516 |
 | Errors other than 429 at 600 shards | 1,362 to 20,550, and up to 667,629 unanswered | None |
 
-That commit has the new channels, the limit on probes and the timers in turns. The changes were not timed one by one. Their shares in profiles of one node with 600 shards, on a busy host:
+One run of `6314c601`, which also has the changes to the owner's entries and the cycles, finished 150,148/s with 60 shards (p99 445 ms, 6.1 cores) and 128,419/s with 600 (p99 5.5 s, 8.2 cores, only 429).
+That is 86%, but the first figure is the offered rate and not a capacity.
+
+`0cc856e3` has the new channels, the limit on probes and the timers in turns. The changes were not timed one by one. Their shares in profiles of one node with 600 shards, on a busy host:
 
 | Change | Before | After |
 |---|---|---|

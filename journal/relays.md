@@ -37,6 +37,15 @@ Five nodes and 1,024 banks with both endpoints, on a shared host with 32 cores a
 
 No node halted. At 1.2 s the posts had 3.2 lines per payment, so hardly any was sent twice. The target of 60,000/s is not shown by these runs.
 
+One later run of `6314c601` had its ten cores to itself. **It misses that target for lack of CPU time.** One of the six endpoint processes crashed during the first step.
+
+| Offered | Endpoint's delay | Finished per s | p50 / p99 | Expired; 503 or 504 | Posts per s | Lines per post | Most descriptors | Cores: all, workers, posts and relay |
+|---|---|---|---|---|---|---|---|---|
+| 60,000/s | 0 | 27,733 | 7.9 / 16.6 s | 9,537; 3,303 | 34,174 | 5.8 | 3,386 | 6.9 and 0.9 of the compiler, 3.2, 1.4 |
+| 60,000/s | 1.2 s | 39,815 | 8.7 / 16.1 s | 12,928; 380 | 37,107 | 6.9 | 6,670 | 7.9, 3.8, 1.6 |
+
+The remainder got 429. No node halted, and the deep audit balanced. Admission still lets payments queue for seconds and expire, instead of refusing them at once.
+
 The reproducers of F13, F28, F53 and F66 pass, in one run each on a host with a load average of about 100.
 
 ## Wrong guesses
