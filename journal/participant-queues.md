@@ -55,3 +55,13 @@ With that final controller, `transfers` at 400,000/s from 16 participants finish
 
 A flood beyond the capacity got four times its former throughput, but the others' p99 did not return below 550 ms, and in one ramp the first 429 came
 about 5 s after the capacity was passed. The controller was therefore [replaced](commit-delay.md); `bf649048` is its last version.
+
+## Small batches
+
+On a shared host, [`scheme`](scheme-workload.md) stalled at about 8,000/s: the largest bank's requests stopped starting, filled its memory share within two seconds, and then got 429. Two causes were found by reading.
+
+- Every batch with a `Content-Length` counted as a file, so under any limit a request with one payment, or with verdicts, waited behind the bank's reads and events. A batch of up to 16 KiB now may run 50 ms ahead of the share, and its
+  decisions 300 ms. That is below the 100 ms of single requests, so a payroll that is sent as many small batches still causes them no refusal.
+- A waiting batch held about 34 kB, of which 16 KiB was the buffer for its results. That buffer now follows the request's size.
+
+Neither change was measured alone.
