@@ -48,6 +48,9 @@ The host was loaded by other work, so differences below 15% are noise. Allocatio
 
 After the first, apply took 20.2 us, reads 3.6, and routing, the owner and frames together 2.9. In a profile of a real cluster of 0.4.0 on the same loaded host, apply took 36, reads 5.4, and frames and submitting 8.9.
 
+On a real cluster, the rows have not been measured by themselves. [Together with the channels and the ordered cycle](time-table.md#96ecb0cd-rows-channels-and-the-ordered-cycle), a saga at 280,000/s allocates 12,200 B instead of 19,000,
+and takes 87 us, as in 0.4.0.
+
 ## Wrong guesses
 
 - **That allocation was the cost of apply.** A third less of it gained nothing measurable. Apply seems to wait for memory: merely touching the accounts takes 2.1 us, and the profile's other peaks

@@ -52,7 +52,8 @@ One run each of `fdcb9bfd` and then `50c384bb`, with the ahead-of-time cache. No
 
 The run at 280,000/s was worse. Steal may explain it, but two rules were suspect too: the interval reached 20 ms at a wait of 60%, and workers ran inline for half of any interval, one after the other. A prototype without inline
 workers, whose interval reached 20 ms only at 100%, had a p50 of 352 and 362 ms and a p99 of 469 and 485 ms at that rate. The interval now has that slope again, and inline runs end at 2 ms.
-**That last change has not been measured at 280,000/s or on 12 cores.** At 60,000/s on 32 cores neither rule applies.
+With that change (`c6e71ae7`), the [one pair of runs](time-table.md#96ecb0cd-rows-channels-and-the-ordered-cycle) with all nodes and little steal had 352 / 478 ms at 280,000/s, against 364 / 513 ms for 0.4.0, both on 24 cores.
+That pair includes all other changes since 0.4.0. **The change has not been measured by itself, or on 12 cores.** At 60,000/s on 32 cores neither rule applies; with 40 M accounts, that pair had 11.0 cores against 21.6.
 
 ## Wrong guesses
 

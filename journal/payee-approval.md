@@ -45,6 +45,20 @@ Applying entries remains over half of a node's samples: 9% for verdicts, and 6% 
 
 With a site killed at 2,000/s, no transfer was missed and the slowest took 1.63 s.
 
+## Looking up every payee
+
+Until `b87b63b7`, only senders with an endpoint got the gateway's read, because it cost an object and a callback in each layer. A payment that only the receiving bank confirms thus took six commits instead of four.
+The read is now a [row](data-path-rows.md), and every transfer gets it while any bank approves credits.
+
+`bench --workload scheme --participants 50 --accounts 50000 --rate 500 --warmup-s 6 --duration-s 8 --check-fraction 0.01` ran alternately on 5 x 3 nodes without the ahead-of-time cache. Steal was at most 0.2 cores, and no run had a miss or a violation.
+
+| Version | p50 / p99 beyond the bank's delay, ms |
+|---|---|
+| `7b101e84`, its parent | 559 / 776; 549 / 768 |
+| `b87b63b7` | 395 / 558; 394 / 558 |
+
+Its own gain is 160 ms at p50 and 215 ms at p99. A p99 of 500 ms probably needs one commit fewer.
+
 ## Notices
 
 Every credit now leaves a replicated notice until the bank has received it. Notices carry the metadata, so the old limit of 65,536 alone would

@@ -61,6 +61,23 @@ The API threads were 77% idle. In the second run the refusals came from s1, for 
 Nor is it the buffers of an event replay, the first guess, which have at most 4 MiB. The code suggests this, untested: `ParticipantQueue` treats a batch with a `Content-Length` as a file, which starts only
 without a backlog, while the same bank's reads, verdicts and events run ahead. Once admission limits a bank, its payments then wait, and hold its memory.
 
+## On 5 x 3 nodes, at `8461b51a`
+
+1,000 banks, half of them pulling, with the defaults and the ahead-of-time cache on an otherwise idle 32-core host. Small batches are [interactive work](participant-queues.md) here. One run, without a violation:
+
+    bin/sagaledger bench --workload scheme --accounts 2000000 --rate 10000,30000 --warmup-s 18 --duration-s 10 --check-fraction 0.01
+
+| Offered | p50 / p99, ms | Misses | Events' p50 / p99, ms | Reads' p99, ms | Cores | us per payment | Of which cycle; API; approval; generator | Allocated | Steal |
+|---|---|---|---|---|---|---|---|---|---|
+| 10,000/s | 411 / 578 | 0 | 154 / 225 | 149 | 20.8 | 2,085 | 713; 438; 163; 284 | 148 kB | 0.1 |
+| 30,000/s | 540 / 754 | 0, and 7 in the warm-up | 221 / **10,534** | 267 | 26.3 | 875 | 312; 179; 71; 114 | 131 kB | 0.1 |
+
+The stall at 8,000/s did not recur, although on a larger cluster. At 30,000/s all payments finish, but some events are 10 s late; the run did not show whose. A payment then costs ten times a saga of `peak`.
+Its allocation hardly falls with the rate, so that is a cost per payment, and the first thing to profile.
+
+**100,000/s failed in its warm-up** of 24 s. In a second with 47,600 submitted, 4,750 finished, 39,500 requests were misses, and the generator was 3.1 s behind. The run was ended after 90 s, without a report or checks.
+The p99 target of 500 ms was not met at any rate, [even at 500/s](payee-approval.md#looking-up-every-payee).
+
 ## What went wrong in the generator
 
 - **Unlimited HTTP/1.1 pools.** With answers after 10 s, every request of a small bank opens a connection, and each TLS handshake delays the next tick. That is the probable cause of the

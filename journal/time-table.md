@@ -67,6 +67,72 @@ So one host has no tail of nodes. The worst commit times belong to s5, which is 
 **Conclusion.** Most of the latency is the network under three commits, so only fewer commits shorten it much. The machines are busy, and at 60,000/s nearly three quarters of
 their work is a [cost per cycle](fixed-costs.md), because the same saga costs 86 us in larger batches.
 
+## `96ecb0cd`: rows, channels and the ordered cycle
+
+0.4.0 (`22602e56`) and `96ecb0cd` ran alternately on one 32-core host, each with its ahead-of-time cache:
+
+    bin/sagaledger bench --workload peak --rate 60000,280000 --warmup-s 15 --duration-s 20 --check-fraction 0.001
+
+`96ecb0cd` also ran a third rate, which gave its nodes larger heaps: a site had 12.8 GiB instead of 11.7.
+**In its first two runs a node exited without a fault**, s1n1 and then s1n2, so those ran on 14 nodes. That was the only violation. The nodes' logs were not kept. A separate reproduction
+showed that the WAL's descriptor cache reopened a file that had been renamed or deleted. All figures here predate a fix.
+
+| Offered | Version, run | Finished/s | p50 / p99, ms | Misses | Reads' p99 | Cores | us | Allocated, B | Written, B | Steal, cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60,000/s | 0.4.0, 1 | All | 294 / 407 | 0 | 151 | 20.1 | 336 | | 380 | 2.5 |
+| | 0.4.0, 2 | All | 283 / 393 | 0 | 143 | 21.1 | 352 | | 459 | 0 |
+| | 0.4.0, 3 | All | 283 / 394 | 0 | 144 | 21.6 | 360 | | 443 | 0 |
+| | New, 1 | All | 325 / 446 | 0 | 197 | 13.3 | 223 | 18,452 | 291 | 2.8 |
+| | New, 2 | All | 305 / 439 | 0 | 178 | 12.3 | 205 | 19,580 | 358 | 0.1 |
+| | New, 3 | All | 298 / 408 | 0 | 147 | 11.0 | 183 | 19,997 | 332 | 0 |
+| 280,000/s | 0.4.0, 1 | 270,258 | 728 / infinite | 470,671 | Infinite | 24.3 | 90 | | 181 | 5.7 |
+| | 0.4.0, 2 | All | 546 / 778 | 0 | 362 | 23.7 | 85 | | 177 | 3.7 |
+| | 0.4.0, 3 | All | 364 / 513 | 0 | 210 | 24.1 | 87 | | 187 | 0.3 |
+| | New, 1 | 251,693 | 757 / infinite | 1,171,293 | Infinite | 20.9 | 83 | 11,472 | 170 | 8.8 |
+| | New, 2 | All | 412 / 562 | 0 | 255 | 22.7 | 81 | 11,775 | 171 | 1.1 |
+| | New, 3 | All | 352 / 478 | 0 | 192 | 24.2 | 87 | 12,225 | 184 | 0 |
+| 350,000/s | New, 1 | 257,303 | 774 / infinite | 3,773,392 | Infinite | 21.9 | 85 | 11,179 | 171 | 7.2 |
+| 420,000/s | New, 2 | 388,615 | 725 / infinite | 895,562 | Infinite | 27.7 | 71 | 11,719 | 182 | 0.1 |
+| 500,000/s | New, 3 | 465,057 | 614 / infinite | 1,078,029 | Infinite | 29.5 | 63 | 11,708 | 181 | 0 |
+
+Every miss was a refusal. Over all of a run's rates, 0.4.0 retained 85 B per transfer and replica each time, and the new version 82, 84 and 91. The second new run had four owner changes, and a transfer of 1.6 s at 60,000/s.
+0.4.0 does not report its allocation; the table of `06f680ff` above has 29,800 and 19,000 B. Only the third pair had all nodes and little steal, so **each comparison rests on one pair of runs**.
+
+The three columns below come from different runs. The first two omit the exited node, and had 2.8 and 1.1 cores of steal. A node's mean is the median, 90% and worst.
+
+| Phase, ms | 60,000/s, run 1: p50, p99 | Node's mean | 280,000/s, run 2 | Node's mean | 500,000/s offered, run 3 | Node's mean |
+|---|---|---|---|---|---|---|
+| Gateway to worker | 1.6, 6.0 | 1.8, 1.9, 2.0 | 2.8, 22 | 3.9, 4.3, 4.8 | 9.8, 126 | 19, 27, 28 |
+| Forwarding to the owner | 44, 97 | 47, 61, 62 | 49, 99 | 53, 66, 67 | 69, 156 | 74, 86, 89 |
+| Waiting for the entry | 1.0, 4.5 | 1.1, 1.2, 1.4 | 7.5, 22 | 7.8, 8.0, 9.1 | 11, 28 | 11, 12, 12 |
+| Commit, at the owner | 78, 125 | 75, 113, 114 | 93, 155 | 85, 122, 122 | 98, 222 | 97, 135, 136 |
+| Commit, at a follower | 83, 120 | 82, 90, 90 | 89, 124 | 90, 95, 96 | 96, 239 | 101, 109, 109 |
+| Commit to apply | 0.9, 4.4 | 1.1, 1.1, 1.2 | 2.8, 23 | 4.0, 4.5, 5.1 | 11, 127 | 20, 27, 29 |
+| Apply of an entry | 0.05, 0.2 | 0.1, 0.1, 0.1 | 0.2, 3.5 | 0.3, 0.3, 0.4 | 0.4, 5.7 | 0.7, 0.7, 0.8 |
+| Channel hop | 3.4, 7.9 | 3.4, 3.5, 3.5 | 6.9, 24 | 7.4, 7.8, 8.4 | 19, 102 | 23, 29, 33 |
+| Response | 1.7, 5.3 | 1.7, 1.9, 2.0 | 1.7, 7.9 | 2.0, 2.2, 2.2 | 2.2, 18 | 3.2, 3.3, 3.8 |
+| A node's cores | | 0.80, 0.83, 0.88 | | 1.42, 1.49, 1.53 | | 1.78, 1.82, 1.83 |
+
+Each cell has the values of the same three runs.
+
+| Threads per node | Computing, % | Sending or syncing, % | Waiting for the disk, % | For a core, % | Idle, % | us | Allocated B |
+|---|---|---|---|---|---|---|---|
+| 3 for the cycle and the workers | 15; 32; 41 | 2.0; 2.2; 1.9 | | 1.5; 15; 22 | 81; 51; 36 | 122; 52; 41 | 15,730; 10,268; 9,877 |
+| 1 API | 9; 20; 26 | 3.3; 2.8; 2.9 | | 3.4; 13; 29 | 84; 65; 42 | 29; 11; 9.4 | 1,090; 926; 1,008 |
+| 1 WAL | 2.1; 1.4; 1.1 | 4.0; 3.2; 2.5 | 12; 8; 10 | 15; 11; 16 | 67; 76; 71 | 14; 2.3; 1.2 | 39; 6; 3 |
+| 8 storage | 0.3; 0.5; 0.8 | 0.1; 0.2; 0.3 | | 0.3; 1.2; 2.9 | 99; 98; 96 | 6.8; 2.5; 2.9 | 1,191; 427; 714 |
+| Collector, compiler and others | | | | | | 17; 4.2; 2.8 | 403; 148; 107 |
+| The generator and the proxy | | | | | | 33; 9.2; 5.9 | |
+
+**The last node** spent 9.6, 30 and 106 ms in the phases within a site, against the median's 9.1, 25 and 77. At 60,000/s it had more work, and at 280,000/s more of its threads waited for a core. The table named no cause at 500,000/s.
+
+**What stands in the way.**
+
+- **CPU, for the rate.** Saturated, the host finishes 465,000/s at 63 us, which is 14 times the limit. 600,000/s needs at most 53. The workers and the cycle take 41, and allocate 9.9 kB of the 11.7. The nodes write 420 MB/s, which is near the limit of the slower disk above.
+- **No gain shows at 280,000/s**, where both versions took 87 us. The cycle lengthens only once threads wait for a core, which probably turns any saving into shorter cycles there. The saturated rate of 0.4.0 was not measured.
+- **Three commits, for the latency.** 298 / 408 ms at 60,000/s is 1.75 and 1.5 times the limit of two commits, and 1.2 times that of three.
+- The p99 passes 500 ms above 280,000/s. No run between that and 420,000/s was free of steal.
+
 ## Earlier measurements, on `22602e56`
 
 These predate the nodes' timing. The separate machines were shared virtual ones with 4 cores, TLS and no ahead-of-time cache, and their network took about one core each. Each
