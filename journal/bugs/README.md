@@ -183,6 +183,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F282: A batch that was a JSON array paid only its last element](F282-json-array-pays-its-last-element.md)
 - [F283: The console understated outages, and missed a key that starts with a number](F283-console-understates-outages.md)
 - [F350: A repeated forced recovery reports too late a time for the lost controls](F350-repeated-recovery-reports-a-late-loss-start.md)
+- [F351: A node halts when its WAL deletes a file](F351-wal-reopens-deleted-file.md)
 - [F380: A consumer with the nodes of one site did not notice that its node hung](F380-consumer-of-one-site-ignores-hung-node.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)

@@ -76,6 +76,17 @@ public final class Directory implements Closeable {
         fileSystem.deleteIfExists(resolvePath(name));
     }
 
+    /** Deletes and closes {@code file}. It leaves {@link #getOpenFileBytes} first, which would reopen a cached file by its name. */
+    public void deleteOpenFile(String name, StorageFile file) throws IOException {
+        synchronized (this) {
+            checkOpen();
+            openFiles.remove(file);
+        }
+        try (file) {
+            deleteFile(name);
+        }
+    }
+
     public synchronized long getOpenFileBytes() throws IOException {
         long totalBytes = 0;
         for (StorageFile file : openFiles) {

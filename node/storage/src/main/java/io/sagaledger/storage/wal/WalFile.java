@@ -40,7 +40,6 @@ record WalFile(String name, StorageFile file, long salt) {
     }
 
     void deleteFrom(Directory directory) throws IOException {
-        directory.deleteFile(name);
-        directory.closeFile(file);
+        directory.deleteOpenFile(name, file);
     }
 }
