@@ -75,7 +75,7 @@ their work is a [cost per cycle](fixed-costs.md), because the same saga costs 86
 
 `96ecb0cd` also ran a third rate, which gave its nodes larger heaps: a site had 12.8 GiB instead of 11.7.
 **In its first two runs a node exited without a fault**, s1n1 and then s1n2, so those ran on 14 nodes. That was the only violation. The nodes' logs were not kept. A separate reproduction
-showed that the WAL's descriptor cache reopened a file that had been renamed or deleted. All figures here predate a fix.
+showed [F351](bugs/F351-wal-reopens-deleted-file.md), which was fixed after these runs.
 
 | Offered | Version, run | Finished/s | p50 / p99, ms | Misses | Reads' p99 | Cores | us | Allocated, B | Written, B | Steal, cores |
 |---|---|---|---|---|---|---|---|---|---|---|
