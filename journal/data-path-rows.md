@@ -38,6 +38,17 @@ format was already columnar, and did not change either. So the recorded logs of 
 
 ## Measurements
 
+The rows' own gain is **5 to 9%**, far from the tenfold of the standalone program. These are alternating runs of `peak` at 350,000/s on a 32-core host of their own, with 8 M accounts, no ahead-of-time cache, 30 s of warm-up and 12 s of load. None had a violation.
+
+| | `f38d1795`, before | `345d766c` |
+|---|---|---|
+| us, with the generator and the proxy | 78.2, 77.8, 72.9 | 71.0, 69.5, 77.4 |
+| Steal, cores | 0.5, 0.3, 0 | 0.1, 0, 0.9 |
+| Misses | 69,366, 137,604, 0 | 0, 0, 262,537 |
+| Without steal: p50 / p99, ms | 418 / 762 | 392 / 596 |
+| Without steal: us of the workers and consensus; of the API | 46.7; 8.8 | 44.0; 9.7 |
+| Allocated by the workers and consensus, B | 16,600 | 13,300 |
+
 `DataPathBenchmark` runs the production workers of 5 x 2 nodes on one thread, with real history files and without sockets, consensus or the API. It had 10 shards, 2 M accounts, and 80 sagas per shard and cycle.
 The host was loaded by other work, so differences below 15% are noise. Allocation is exact.
 
@@ -46,13 +57,14 @@ The host was loaded by other work, so differences below 15% are noise. Allocatio
 | `345d766c`, rows | 26 to 29 | 10,400 |
 | `fdcb9bfd`, which also reuses the step messages, hashes keys without a copy and looks up the payer once per command | 24 to 29 | 6,900 |
 
-After the first, apply took 20.2 us, reads 3.6, and routing, the owner and frames together 2.9. In a profile of a real cluster of 0.4.0 on the same loaded host, apply took 36, reads 5.4, and frames and submitting 8.9.
+After the first, apply took 20.2 us, reads 3.6, and routing, the owner and frames together 2.9. A profile of a real cluster of 0.4.0 on the same loaded host had 36, 5.4 and 8.9, but it includes cold caches, and so overstates the gain.
 
 On a real cluster, the rows have not been measured by themselves. [Together with the channels and the ordered cycle](time-table.md#96ecb0cd-rows-channels-and-the-ordered-cycle), a saga at 280,000/s allocates 12,200 B instead of 19,000,
 and takes 87 us, as in 0.4.0.
 
 ## Wrong guesses
 
+- **That objects between the layers were most of the cost.** The API gained nothing: its time goes to sockets, parsing and writing JSON, which did not change. Nor did the three commands per transfer, or the fixed costs of entries and frames.
 - **That allocation was the cost of apply.** A third less of it gained nothing measurable. Apply seems to wait for memory: merely touching the accounts takes 2.1 us, and the profile's other peaks
   are the first accesses to the saga row and the key indexes when the reply arrives. The host has no performance counters to confirm it. Only a transfer that ends in its first entry avoids those accesses, so the next step is two commits.
 - **That recent transfers should stay rows for reads.** Finding one in the sealed history costs 1.6 us. A ring of rows would save about half of that, but be written on five replicas for a read on one. Not built.
