@@ -127,6 +127,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a payer's shard can settle on an attestation of the payee, so that a closure or a suspension needs a barrier. */
+    public boolean sendsIrrevocableCredits() {
+        return isAtLeast(LEVEL_5);
+    }
+
     // History
 
     /** Returns whether the audit log omits the repeated creation of an account. */

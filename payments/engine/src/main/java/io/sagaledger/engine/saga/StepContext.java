@@ -5,6 +5,7 @@ import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.table.CollectedFees;
+import io.sagaledger.engine.table.CreditBarriers;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.engine.table.OutcomeNotices;
@@ -25,6 +26,7 @@ public record StepContext(
         RefundCounters refunds,
         LegTracker legs,
         LossTable losses,
+        CreditBarriers barriers,
         CollectedFees collectedFees,
         FeeFlows sentFees,
         FeeFlows receivedFees) {

@@ -28,6 +28,7 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.BookingReceipts;
 import io.sagaledger.engine.table.CollectedFees;
+import io.sagaledger.engine.table.CreditBarriers;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.Loss;
@@ -74,6 +75,7 @@ public final class MachineState {
     public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
     public final PeerLead peerLead;
+    public final CreditBarriers barriers;
     public final AwaitedPeers awaitedPeers;
     public final GroupTable groups;
     public final GroupOutbox groupOutbox;
@@ -120,6 +122,7 @@ public final class MachineState {
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
         peerLead = new PeerLead(context);
+        barriers = new CreditBarriers(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
@@ -139,6 +142,7 @@ public final class MachineState {
                         refunds,
                         legs,
                         losses,
+                        barriers,
                         collectedFees,
                         sentFees,
                         receivedFees));
@@ -254,6 +258,7 @@ public final class MachineState {
             writer.writeList(suspendedGroupNumbers, (number, target) -> target.writeVarLong(number));
         }
         awaitedPeers.writeTo(writer);
+        barriers.writeTo(writer);
         if (context.getRules().measuresPeerLead()) {
             peerLead.writeTo(writer);
         }
@@ -314,6 +319,7 @@ public final class MachineState {
                 state.suspendedGroupNumbers.addAll(reader.readList(ByteReader::readVarLong));
             }
             state.awaitedPeers.restore(reader);
+            state.barriers.restore(reader);
             if (state.context.getRules().measuresPeerLead()) {
                 state.peerLead.restore(reader);
             }
