@@ -35,6 +35,19 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
         return record.row().length > EntryRow.GROUP_NUMBER ? record.row()[EntryRow.GROUP_NUMBER] : 0;
     }
 
+    /** Returns the time of the step {@code credit} in the transfer of the credit entry {@code record}. */
+    static long getSourceMillis(HistoryRecord record) {
+        long[] row = toRowRecord(record).row();
+        return row[EntryRow.TIME_MILLIS]
+                - (row.length > EntryRow.CREDIT_DELAY_MILLIS ? row[EntryRow.CREDIT_DELAY_MILLIS] : 0);
+    }
+
+    private static HistoryRecord toRowRecord(HistoryRecord stored) {
+        return stored.hasRow()
+                ? stored
+                : Level2HistoryFormat.readEntry(stored.content().duplicate());
+    }
+
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
         HistoryRecord record = history.readRecord(offset);
@@ -67,9 +80,7 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
 
     private static @Nullable EntryRecord decodeEntry(
             HistoryRecord stored, long offset, LongFunction<@Nullable Origin> settleOrigins) {
-        HistoryRecord record = stored.hasRow()
-                ? stored
-                : Level2HistoryFormat.readEntry(stored.content().duplicate());
+        HistoryRecord record = toRowRecord(stored);
         AccountEntry.Type type = EntryRow.fromRowType(record.rowType());
         long[] row = record.row();
         Origin origin = type == AccountEntry.Type.SETTLE

@@ -34,6 +34,11 @@ final class EntryRow {
 
     static final int LEG_CREDIT_WIDTH = LAYOUT.getColumnCount();
 
+    /** From level 5, an irrevocable credit ends with its time minus the time at which the payer's shard settled it. */
+    static final int CREDIT_DELAY_MILLIS = LAYOUT.addColumn();
+
+    static final int MAX_WIDTH = LAYOUT.getColumnCount();
+
     private EntryRow() {}
 
     static int toRowType(AccountEntry.Type type) {

@@ -17,7 +17,7 @@ public final class HistoryAppender {
     private final MachineContext context;
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
-    private final long[] entryRow = new long[EntryRow.LEG_CREDIT_WIDTH];
+    private final long[] entryRow = new long[EntryRow.MAX_WIDTH];
     private final long[] transferRow = new long[StoredTransferRow.MAX_WIDTH];
 
     public HistoryAppender(MachineContext context, HistoryWriter history) {
@@ -45,6 +45,14 @@ public final class HistoryAppender {
         setOrigin(account, id);
         entryRow[EntryRow.GROUP_NUMBER] = groupNumber;
         finishEntry(account, AccountEntry.Type.CREDIT, amount, EntryRow.LEG_CREDIT_WIDTH);
+    }
+
+    /** Like {@link #appendEntry}, for an irrevocable credit that the payer's shard settled at its log time {@code sourceMillis}. */
+    public void appendCredit(Account account, long amount, TransferId id, long sourceMillis) {
+        setOrigin(account, id);
+        entryRow[EntryRow.GROUP_NUMBER] = 0;
+        entryRow[EntryRow.CREDIT_DELAY_MILLIS] = context.getTimeMillis() - sourceMillis;
+        finishEntry(account, AccountEntry.Type.CREDIT, amount, EntryRow.MAX_WIDTH);
     }
 
     private void setOrigin(Account account, @Nullable TransferId id) {
