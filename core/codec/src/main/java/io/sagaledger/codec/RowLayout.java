@@ -62,6 +62,18 @@ public final class RowLayout {
         return List.copyOf(storedFields);
     }
 
+    /** Returns a layout with the columns of this one, and {@code count} results of {@link #addColumn} after them. */
+    public RowLayout withMoreColumns(int count) {
+        var extended = new RowLayout();
+        extended.columnCount = columnCount;
+        extended.fixedWidthMask = fixedWidthMask;
+        extended.transientMask = transientMask;
+        for (int index = 0; index < count; index++) {
+            extended.addColumn();
+        }
+        return extended;
+    }
+
     public int getColumnCount() {
         return columnCount;
     }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class PayeeLookupTest extends GatewayTestBase {
     private static final String ROUTE = "POST /v1/transfers";
-    private static final Response.PayeeHint HINT = new Response.PayeeHint(2, 978);
+    private static final Response.Attestation HINT = Response.Attestation.ofHint(2, 978);
 
     @Test
     void addsTheHintToTheTransfersOtherOptions() throws Exception {
@@ -28,8 +28,8 @@ class PayeeLookupTest extends GatewayTestBase {
         assertThat(listRequests(FindPayee.class)).containsExactly(new FindPayee(2));
         CreateTransfer hinted = listRequests(CreateTransfer.class).getFirst();
         CreateTransfer plain = listRequests(CreateTransfer.class).getLast();
-        assertThat(hinted.payeeHint()).isEqualTo(HINT);
-        assertThat(plain.payeeHint()).isEqualTo(Response.PayeeHint.NONE);
+        assertThat(hinted.attestation()).isEqualTo(HINT);
+        assertThat(plain.attestation()).isEqualTo(Response.Attestation.NONE);
         assertThat(hinted.reference()).isEqualTo("rent");
         assertThat(hinted.attributes()).isEqualTo(plain.attributes());
     }
@@ -42,8 +42,8 @@ class PayeeLookupTest extends GatewayTestBase {
 
         assertThat(listRequests(FindPayee.class)).containsExactly(new FindPayee(2));
         assertThat(listRequests(CreateTransfer.class))
-                .extracting(CreateTransfer::payeeHint)
-                .containsExactly(Response.PayeeHint.NONE);
+                .extracting(CreateTransfer::attestation)
+                .containsExactly(Response.Attestation.NONE);
     }
 
     @Test
@@ -61,7 +61,7 @@ class PayeeLookupTest extends GatewayTestBase {
 
         assertThat(listRequests(FindPayee.class)).hasSize(1);
         assertThat(listRequests(CreateTransfer.class))
-                .extracting(CreateTransfer::payeeHint)
+                .extracting(CreateTransfer::attestation)
                 .containsExactly(HINT, HINT);
     }
 

@@ -12,12 +12,14 @@ import io.sagaledger.engine.handler.SuspensionBarrier;
 import io.sagaledger.engine.handler.TransferGroups;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
+import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.IssuanceClaim;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
+import io.sagaledger.engine.reconciliation.CreditReceiver;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
 import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.GroupReconciler;
@@ -44,6 +46,7 @@ import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +70,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final OperationHandlers handlers;
     private final TransferGroups groups;
     private final Prefetcher prefetcher;
+    private final CreditReceiver creditReceiver;
     private final CreditRepeater creditRepeater;
     private final PaymentReconciler reconciler;
 
@@ -78,12 +82,18 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         handlers = new OperationHandlers(state, history, engine, new KeyLookup(state, history));
         groups = handlers.getTransferGroups();
         prefetcher = new Prefetcher(state);
+        creditReceiver = new CreditReceiver(state, history);
         creditRepeater = new CreditRepeater(state, history);
         reconciler = new PaymentReconciler(
                 state,
                 engine,
                 creditRepeater,
                 new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups));
+    }
+
+    @Override
+    public void attachGenerations(ReconciledGenerations generations) {
+        context.setGenerations(generations);
     }
 
     @Override
@@ -168,8 +178,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void applyMessage(int sourceShard, MachineMessage message) {
         state.peerLead.recordMessage((Message) message);
         switch ((Message) message) {
+            case Credit credit -> creditReceiver.applyCredit(sourceShard, credit);
             case StepRequest request -> engine.applyRequest(sourceShard, request);
-            case Message.ForStep reply -> engine.applyReply(sourceShard, (StepReply) reply);
+            case StepReply reply -> engine.applyReply(sourceShard, reply);
             case Message.ForGroup group -> groups.applyMessage(sourceShard, (GroupMessage) group);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 new SuspensionBarrier(state).onSettingsChange(write);

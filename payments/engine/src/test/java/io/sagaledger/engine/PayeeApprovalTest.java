@@ -268,9 +268,10 @@ class PayeeApprovalTest {
 
     @Test
     void asksInTheFirstCommitWithAHintAndIgnoresTheHintOnARetry() {
-        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        var attestation = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        var hint = Response.Attestation.ofHint(attestation.participantId(), attestation.currencyNumber());
         var waiting = (Response.Transfer)
-                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withPayeeHint(hint));
+                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withAttestation(hint));
 
         assertThat(owner.outbox).isEmpty();
         assertThat(describeTasks()).containsExactly("PAYEE REQUEST");
@@ -280,15 +281,15 @@ class PayeeApprovalTest {
                 .isEqualTo(Reason.PAYEE_CLOSED);
         assertThat(describeTasks()).endsWith("PAYEE CANCEL_NOTICE");
         for (long account : new long[] {PAYEE, PAYER, 900}) {
-            assertThat(cluster.submitRequest(sender, new FindPayee(account))).isEqualTo(Response.PayeeHint.NONE);
+            assertThat(cluster.submitRequest(sender, new FindPayee(account))).isEqualTo(Response.Attestation.NONE);
         }
     }
 
     @Test
     void hidesAHintedTransferUntilThePayeeIsAsked() {
         setUrls("sender", URL, null);
-        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
-        TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false).withPayeeHint(hint))
+        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false).withAttestation(hint))
                 .id();
 
         assertProblem(cluster.submitRequest(receiver, createVerdict(id, true, 1)), ErrorCode.TRANSFER_NOT_FOUND);
@@ -299,10 +300,10 @@ class PayeeApprovalTest {
 
     @Test
     void showsTheTransferOfAVisibleCreditIfTheUrlWasRemovedAfterTheHint() {
-        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
         setUrls("receiver", null, null);
         var transfer = (Response.Transfer)
-                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withPayeeHint(hint));
+                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withAttestation(hint));
         cluster.deliverMessage(0);
 
         cluster.assertBalances(PAYEE, 100, 0);
@@ -335,13 +336,13 @@ class PayeeApprovalTest {
     @Test
     void namesAHintedPayeesParticipantOnlyOnceItIsAsked() {
         setUrls("sender", URL, null);
-        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
         Response.Transfer unfunded = cluster.runSaga(
-                createRequest("unfunded", PAYEE, 9_000_000, false).withPayeeHint(hint));
+                createRequest("unfunded", PAYEE, 9_000_000, false).withAttestation(hint));
         Response.Transfer declined =
-                cluster.runSaga(createRequest("declined", PAYEE, 1, false).withPayeeHint(hint));
+                cluster.runSaga(createRequest("declined", PAYEE, 1, false).withAttestation(hint));
         Response.Transfer approving =
-                cluster.runSaga(createRequest("approved", PAYEE, 1, false).withPayeeHint(hint));
+                cluster.runSaga(createRequest("approved", PAYEE, 1, false).withAttestation(hint));
 
         assertThat(List.of(unfunded, approving, cluster.runSaga(new SubmitVerdict(declined.id(), false, 1))))
                 .extracting(Response.Transfer::payeeParticipantId)

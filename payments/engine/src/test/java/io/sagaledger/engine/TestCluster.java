@@ -162,8 +162,13 @@ final class TestCluster {
             advanceTime(60_000);
             epoch = timeMillis;
             changeOwners();
-            owners.get(shard).generations[shard] = epoch;
+            setKnownGeneration(shard, shard, epoch);
         };
+    }
+
+    void setKnownGeneration(int shard, int peer, long generation) {
+        owners.get(shard).generations[peer] = generation;
+        followers.get(shard).generations[peer] = generation;
     }
 
     /** Discards the messages between the shards of {@link #PAYER} and {@link #PAYEE}, and reconciles the two as their owners would. */
@@ -182,7 +187,7 @@ final class TestCluster {
             owner.outbox.removeIf(message -> message.destination() == peer);
             applyFindings(shard, peer, firstMillis);
             applyEntry(shard, replica -> replica.machine.getChannelReconciler().applyChannelReset(peer));
-            owner.generations[peer] = owners.get(peer).generations[peer];
+            setKnownGeneration(shard, peer, owners.get(peer).generations[peer]);
         }
     }
 

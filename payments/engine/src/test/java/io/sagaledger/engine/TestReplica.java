@@ -55,6 +55,7 @@ final class TestReplica {
         this.config = config;
         this.owner = owner;
         machine = new PaymentMachine(createState(), history);
+        machine.attachGenerations(queriedShard -> generations[queriedShard]);
     }
 
     static ArrayDeque<ByteReader> encodeChunks(Snapshot snapshot) {
@@ -86,6 +87,7 @@ final class TestReplica {
         state.restore(new ChunkReader(chunks::remove));
         assertThat(chunks).isEmpty();
         machine = new PaymentMachine(state, history);
+        machine.attachGenerations(queriedShard -> generations[queriedShard]);
     }
 
     /** Returns the response that a client would get, which is null if the replica would submit the request again. */

@@ -49,9 +49,14 @@ public interface Request extends MachineRequest {
         return getSpec().shardKey().getShard(this, sharding);
     }
 
+    /** Returns the code of the request's encoding, which is that of its spec unless the operation has several. */
+    default int getTypeCode() {
+        return getSpec().code();
+    }
+
     @Override
     default void writeTo(ByteWriter writer) {
-        int bodyStart = writer.beginRecord(getSpec().code());
+        int bodyStart = writer.beginRecord(getTypeCode());
         writeFields(writer);
         writer.endRecord(bodyStart);
     }

@@ -291,22 +291,42 @@ public sealed interface Response extends MachineResponse, View {
     /** {@code nextSlot} is 0 if no hold remains. */
     record ReleasedHolds(long count, int nextSlot) implements Response {}
 
-    /** The participant that approves the credits to an account, and that account's currency. */
-    record PayeeHint(int participantId, long currencyNumber) implements Response {
-        /** The account needs no approval, or cannot be credited. */
-        public static final PayeeHint NONE = new PayeeHint(0, 0);
+    /**
+     * The statement of a replica that an account of its shard can be credited.
+     *
+     * @param generation the shard's
+     * @param barrierNumber the shard's; the payer's shard rejects the attestation once a later barrier has covered the account
+     */
+    record Attestation(int participantId, long currencyNumber, long generation, long barrierNumber)
+            implements Response {
+        /** The account cannot be credited, or the replica cannot promise it. */
+        public static final Attestation NONE = new Attestation(0, 0, 0, 0);
+
+        private static final long HINT_GENERATION = Long.MAX_VALUE;
+
+        /** Returns the form of levels 3 and 4, which only tells that the participant approves credits. No shard has its generation. */
+        public static Attestation ofHint(int participantId, long currencyNumber) {
+            return new Attestation(participantId, currencyNumber, HINT_GENERATION, 0);
+        }
+
+        public boolean isHint() {
+            return generation == HINT_GENERATION;
+        }
 
         public boolean isPresent() {
-            return participantId != 0;
+            return currencyNumber != 0;
         }
 
         public void writeFields(ByteWriter writer) {
             writer.writeVarLong(participantId);
             writer.writeVarLong(currencyNumber);
+            writer.writeVarLong(generation);
+            writer.writeVarLong(barrierNumber);
         }
 
-        public static PayeeHint readFields(ByteReader reader) {
-            return new PayeeHint(reader.readVarInt(), reader.readVarLong());
+        public static Attestation readFields(ByteReader reader) {
+            return new Attestation(
+                    reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
         }
     }
 

@@ -29,7 +29,7 @@ public final class ResponseCodec {
     private static final int REFUND_ORIGINAL = 32;
     private static final int REFUND_CANDIDATE = 60;
     private static final int AUDIT_RECORDS = 40;
-    private static final int PAYEE_HINT = 51;
+    private static final int ATTESTATION = 51;
     private static final int POSITIONS = 80;
     private static final int ACCOUNT_PAGE = 81;
     private static final int GROUP_STATUS = 55;
@@ -68,7 +68,7 @@ public final class ResponseCodec {
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
             case Response.RefundTotal _ -> REFUND_TOTAL;
-            case Response.PayeeHint _ -> PAYEE_HINT;
+            case Response.Attestation _ -> ATTESTATION;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
             case Response.AuditRecords _ -> AUDIT_RECORDS;
             case Response.LossPage _ -> LOSS_PAGE;
@@ -165,7 +165,7 @@ public final class ResponseCodec {
                 writer.writeString(value.key());
                 writer.writeSignedVarLong(value.missingAmount());
             }
-            case Response.PayeeHint value -> value.writeFields(writer);
+            case Response.Attestation value -> value.writeFields(writer);
             case Response.ReleasedHolds value -> {
                 writer.writeVarLong(value.count());
                 writer.writeVarLong(value.nextSlot());
@@ -183,7 +183,7 @@ public final class ResponseCodec {
         return switch (row.getTypeCode()) {
             case TransferResponseRow.TYPE_CODE -> new TransferResponseRow(row).toResponse();
             case AccountResponseRow.TYPE_CODE -> AccountResponseRow.getAccount(row);
-            case PayeeHintRow.TYPE_CODE -> PayeeHintRow.getHint(row);
+            case AttestationRow.TYPE_CODE -> AttestationRow.getAttestation(row);
             default ->
                 throw new MalformedDataException(
                         "typeCode=%d is not a known response row".formatted(row.getTypeCode()));
@@ -195,7 +195,7 @@ public final class ResponseCodec {
         switch (response) {
             case Response.Transfer transfer -> TransferResponseRow.setTransfer(target, transfer);
             case Response.Account account -> AccountResponseRow.setAccount(target, account);
-            case Response.PayeeHint hint -> PayeeHintRow.setHint(target, hint);
+            case Response.Attestation hint -> AttestationRow.setAttestation(target, hint);
             default -> {
                 return false;
             }
@@ -261,7 +261,7 @@ public final class ResponseCodec {
             case REFUND_CANDIDATE -> new Response.RefundCandidate(readTransfer(reader), TransferId.readFrom(reader));
             case LOSS_BOOKING ->
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
-            case PAYEE_HINT -> Response.PayeeHint.readFields(reader);
+            case ATTESTATION -> Response.Attestation.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());

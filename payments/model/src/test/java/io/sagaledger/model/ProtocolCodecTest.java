@@ -62,7 +62,7 @@ class ProtocolCodecTest {
                             view.waitForOutcome(),
                             view.currency(),
                             view.attributes(),
-                            view.payeeHint()))
+                            view.attestation()))
                     .isEqualTo(expected);
         }
     }
@@ -106,15 +106,15 @@ class ProtocolCodecTest {
             boolean waitForOutcome,
             @Nullable String currency,
             TransferAttributes attributes,
-            Response.PayeeHint payeeHint) {
+            Response.Attestation attestation) {
         TransferFields {
-            payeeHint = payeeHint.isPresent() ? payeeHint : Response.PayeeHint.NONE;
+            attestation = attestation.isPresent() ? attestation : Response.Attestation.NONE;
         }
 
         CreateTransfer toRequest() {
             return new CreateTransfer(account, packedKey, payee, amount, timeoutMillis, reference, hold, waitForOutcome)
                     .withOptions(currency, attributes)
-                    .withPayeeHint(payeeHint);
+                    .withAttestation(attestation);
         }
     }
 

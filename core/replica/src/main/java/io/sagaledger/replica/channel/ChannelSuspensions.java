@@ -80,15 +80,19 @@ public final class ChannelSuspensions {
         return isSuspended(peer) && positions[peer].equals(position);
     }
 
+    /** See {@link ReconciledGenerations#getGeneration}. */
+    public long getGeneration(int ownShard, int shard) {
+        if (shard == ownShard) {
+            // A new generation suspends every peer, so each position has it.
+            return positions[ownShard == 0 ? 1 : 0].generation();
+        }
+        return isSuspended(shard) ? ReconciledGenerations.SUSPENDED : positions[shard].peerGeneration();
+    }
+
+    /** Returns an immutable copy of the generations. */
     public ReconciledGenerations captureGenerations(int ownShard) {
         long[] generations = new long[positions.length];
-        for (int peer = 0; peer < positions.length; peer++) {
-            if (peer != ownShard) {
-                generations[peer] =
-                        isSuspended(peer) ? ReconciledGenerations.SUSPENDED : positions[peer].peerGeneration();
-                generations[ownShard] = Math.max(generations[ownShard], positions[peer].generation());
-            }
-        }
+        Arrays.setAll(generations, shard -> getGeneration(ownShard, shard));
         return shard -> generations[shard];
     }
 

@@ -79,6 +79,8 @@ public final class EntryApplier implements EntrySink {
         this.observer = observer;
         channels = state.getChannels();
         machine = state.getMachine();
+        machine.attachGenerations(
+                queriedShard -> state.getChannels().getSuspensions().getGeneration(shard, queriedShard));
         this.localSite = localSite;
         this.decoder = decoder;
     }

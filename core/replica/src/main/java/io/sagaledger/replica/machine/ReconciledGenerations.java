@@ -1,6 +1,6 @@
 package io.sagaledger.replica.machine;
 
-/** What one shard knew, at one instant, of the generations of all shards. Immutable. */
+/** What one shard knows of the generations of all shards. */
 @FunctionalInterface
 public interface ReconciledGenerations {
     long SUSPENDED = -1;

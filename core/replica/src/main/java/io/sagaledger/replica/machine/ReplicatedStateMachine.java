@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * replicated state, and that state never depends on {@code respond} or on reads. Its outputs are {@link Effect} values.
  */
 public interface ReplicatedStateMachine {
+
+    /** Precedes the first entry. {@code generations} is a view of replicated state, which changes only between commands. */
+    default void attachGenerations(ReconciledGenerations generations) {}
+
     /** Starts a log entry. A greater {@code epoch} than before transfers ownership to {@code ownerSite}. */
     void beginEntry(long timeMillis, int ownerSite, long epoch);
 

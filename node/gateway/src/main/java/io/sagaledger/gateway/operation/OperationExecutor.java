@@ -13,7 +13,7 @@ import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
-import io.sagaledger.model.PayeeHintRow;
+import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -169,7 +169,7 @@ public final class OperationExecutor {
         @Override
         public void sendRow(long requestId, ResponseRow row) {
             if (PayeeLookup.isLookup(requestId)) {
-                payeeLookup.submitTransfer(requestId, PayeeHintRow.getHint(row));
+                payeeLookup.submitTransfer(requestId, AttestationRow.getAttestation(row));
                 return;
             }
             boolean reportsDuration = openRows.reportsDuration(requestId);
@@ -196,7 +196,7 @@ public final class OperationExecutor {
         public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
             if (PayeeLookup.isLookup(requestId)) {
                 payeeLookup.submitTransfer(
-                        requestId, response instanceof Response.PayeeHint hint ? hint : Response.PayeeHint.NONE);
+                        requestId, response instanceof Response.Attestation hint ? hint : Response.Attestation.NONE);
             } else {
                 new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
             }

@@ -59,11 +59,13 @@ final class PayeeLookup {
     }
 
     /** Submits the transfer of the lookup {@code lookupId}. A failed lookup passes no hint, which only costs the two commits. */
-    void submitTransfer(long lookupId, Response.PayeeHint hint) {
+    void submitTransfer(long lookupId, Response.Attestation hint) {
         int slot = waitingTransfers.findSlot(-lookupId);
         waitingTransfers.loadRecord(slot, workingRow);
         waitingTransfers.removeSlot(slot);
-        CreateTransfer.addPayeeHint(workingRow, hint);
+        CreateTransfer.addAttestation(
+                workingRow,
+                hint.isPresent() ? Response.Attestation.ofHint(hint.participantId(), hint.currencyNumber()) : hint);
         channel.submitRow(workingRow, -lookupId);
     }
 }

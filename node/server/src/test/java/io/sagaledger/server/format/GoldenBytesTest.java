@@ -15,6 +15,7 @@ import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.OperatorWriteRecord;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
@@ -39,6 +40,7 @@ import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
@@ -119,6 +121,12 @@ class GoldenBytesTest {
                         .withDelivery(new Delivery.Change(true, false, null, 5)),
                 Request::writeTo,
                 Operations::readRequest);
+        golden.<Request>addValue(
+                "CreateTransfer/attested",
+                new CreateTransfer(15, "key", 11, 16, 10_000, null, false, true)
+                        .withAttestation(SampleGenerator.FULL.createSample(Response.Attestation.class)),
+                Request::writeTo,
+                Operations::readRequest);
         FencedWrite fenced = SampleGenerator.FULL.createSample(FencedWrite.class);
         golden.<Request>addValue(
                 "FencedWrite/waited",
@@ -165,6 +173,14 @@ class GoldenBytesTest {
                 MessageCodec::readMessage);
         var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))
                 .setTerms(15, 11, CurrencyCodes.toNumber("EUR"), 16);
+        golden.<Message>addValue(
+                "Credit",
+                Credit.createWorkingCopy()
+                        .startCredit(13, 14, 1_000)
+                        .setParties(15, 11, 17)
+                        .setAmount(CurrencyCodes.toNumber("EUR"), 16),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
         Stamp stamp = SampleGenerator.FULL.createSample(Stamp.class);
         golden.<Message>addValue("StepRequest/credit", request, MessageCodec::writeMessage, MessageCodec::readMessage);
         golden.<Message>addValue(

@@ -51,6 +51,8 @@ public enum SampleGenerator {
             Request.Fenceable.class,
             PutFee.class);
 
+    private record PayeeHint(int participantId, long currencyNumber) {}
+
     /** The fields of a {@link CreateTransfer}, which is a view of a row. */
     private record TransferFields(
             long account,
@@ -63,11 +65,12 @@ public enum SampleGenerator {
             boolean waitForOutcome,
             @Nullable String currency,
             TransferAttributes attributes,
-            Response.PayeeHint payeeHint) {
+            PayeeHint payeeHint) {
         CreateTransfer toRequest() {
             return new CreateTransfer(account, packedKey, payee, amount, timeoutMillis, reference, hold, waitForOutcome)
                     .withOptions(currency, attributes)
-                    .withPayeeHint(payeeHint);
+                    .withAttestation(
+                            Response.Attestation.ofHint(payeeHint.participantId(), payeeHint.currencyNumber()));
         }
     }
 

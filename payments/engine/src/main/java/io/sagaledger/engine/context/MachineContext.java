@@ -2,6 +2,7 @@ package io.sagaledger.engine.context;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.Stamp;
@@ -11,6 +12,7 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Consumer;
@@ -28,6 +30,9 @@ public final class MachineContext {
     private final ByteWriter messageBuffer = new ByteWriter();
     private final ApplyResult.ReadyRow rowResult = new ApplyResult.ReadyRow(new ResponseRow());
     private final StepReply workingReply = StepReply.createWorkingCopy();
+    private final Credit workingCredit = Credit.createWorkingCopy();
+
+    private ReconciledGenerations generations = _ -> 0;
     private Stamp stamp = new Stamp(0, 0, 0);
     private long fencedDecisionCount;
     private int featureLevel = 1;
@@ -44,6 +49,15 @@ public final class MachineContext {
 
     public Sharding getSharding() {
         return config.sharding();
+    }
+
+    public void setGenerations(ReconciledGenerations generations) {
+        this.generations = generations;
+    }
+
+    /** See {@link ReconciledGenerations#getGeneration}. */
+    public long getGeneration(int shard) {
+        return generations.getGeneration(shard);
     }
 
     public void emitEffect(Effect effect) {
@@ -135,6 +149,11 @@ public final class MachineContext {
     public StepReply answerRequest(
             StepRequest request, long movedAmount, @Nullable Reason refusal, int payeeParticipantId) {
         return request.fillReply(workingReply, movedAmount, refusal, payeeParticipantId, stamp);
+    }
+
+    /** Starts a credit with the present time. The result is valid until the next call. */
+    public Credit startCredit(long sequence, long keyHash) {
+        return workingCredit.startCredit(sequence, keyHash, getTimeMillis());
     }
 
     public void sendMessage(int destinationShard, Message message) {

@@ -5,8 +5,11 @@ import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.Attestations;
 import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.OperationSpec;
@@ -129,7 +132,7 @@ public final class OperationHandlers {
         addHandler(Deposit.SPEC, issuance::applyDeposit);
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);
-        addHandler(FindPayee.SPEC, transfers::findPayee);
+        addHandler(FindPayee.SPEC, (_, request) -> attestPayee(request, engine.getStepContext()));
         addHandler(GetRefundOriginal.SPEC, transfers::getRefundOriginal);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
         addHandler(SearchKey.SPEC, new KeySearch(state, keys)::searchKey);
@@ -161,6 +164,12 @@ public final class OperationHandlers {
                 addHandler(spec, (_, write) -> settings.applyWrite((Request.SettingsWrite) write));
             }
         }
+    }
+
+    private static ApplyResult attestPayee(FindPayee request, StepContext context) {
+        ApplyResult.ReadyRow result = context.machine().getRowResult();
+        AttestationRow.setAttestation(result.response(), Attestations.attestPayee(request.account(), context));
+        return result;
     }
 
     private <R extends Request> void addHandler(OperationSpec<R> spec, Handler<R> handler) {

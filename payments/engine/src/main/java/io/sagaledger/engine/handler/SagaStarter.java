@@ -9,6 +9,7 @@ import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.Attestations;
 import io.sagaledger.engine.step.CheckPayerStep;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
@@ -79,9 +80,11 @@ final class SagaStarter {
         if (refusal != null) {
             return refusal;
         }
-        Response.PayeeHint hint = request.payeeHint();
-        boolean usesHint = hint.isPresent() && !request.hold() && hint.currencyNumber() == payer.getCurrencyNumber();
-        SagaDefinition definition = usesHint
+        Response.Attestation attestation = request.hold() ? Response.Attestation.NONE : request.attestation();
+        boolean attested =
+                Attestations.isValid(attestation, request.payee(), payer.getCurrencyNumber(), engine.getStepContext());
+        boolean hinted = attestation.isHint() && attestation.currencyNumber() == payer.getCurrencyNumber();
+        SagaDefinition definition = attested || hinted
                 ? SagaDefinitions.PAYEE_APPROVED_TRANSFER
                 : selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
         Saga saga = createSaga(
@@ -93,8 +96,10 @@ final class SagaStarter {
                 null,
                 request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
-        if (usesHint) {
-            saga.setPayeeParticipantId(hint.participantId());
+        if (attested) {
+            saga.markPayeeAttested(attestation.participantId());
+        } else if (hinted) {
+            saga.setPayeeParticipantId(attestation.participantId());
         }
         return runSaga(caller, request, saga);
     }

@@ -8,18 +8,13 @@ import io.sagaledger.engine.reconciliation.RefundOriginals;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.step.ResolvePayeeStep;
-import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
-import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdempotencyKeys;
-import io.sagaledger.model.PayeeHintRow;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.ShardListCall;
-import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -90,22 +85,6 @@ final class TransferQueries {
                 transfer != null && transfer.isVisibleTo(principal)
                         ? transfer.toResponse()
                         : Problems.TRANSFER_NOT_FOUND);
-    }
-
-    ApplyResult findPayee(Caller caller, FindPayee request) {
-        Account payee = state.ledger.findAccount(request.account());
-        ApplyResult.ReadyRow result = state.context.getRowResult();
-        PayeeHintRow.setHint(
-                result.response(),
-                payee != null && needsApproval(payee)
-                        ? new Response.PayeeHint(payee.getParticipantId(), payee.getCurrencyNumber())
-                        : Response.PayeeHint.NONE);
-        return result;
-    }
-
-    private boolean needsApproval(Account payee) {
-        return state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
-                && ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), state.settings) == null;
     }
 
     ApplyResult findTransfer(Caller caller, FindTransfer request) {

@@ -345,11 +345,11 @@ public class TransferRecord {
 
     /** Returns {@link Response.Transfer#UNKNOWN_PARTICIPANT} until the saga has reached its payee. */
     public final int getReportedPayeeParticipantId() {
-        return hasOnlyPayeeHint() ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId();
+        return hasOnlyAttestedPayee() ? Response.Transfer.UNKNOWN_PARTICIPANT : getPayeeParticipantId();
     }
 
-    /** Returns whether this is a transfer that has not reached its payee, so that at most a gateway's hint names the payee's participant. */
-    private boolean hasOnlyPayeeHint() {
+    /** Returns whether this is a transfer that has not reached its payee, so that at most an attestation names the payee's participant. */
+    private boolean hasOnlyAttestedPayee() {
         if (getKind() != TransferKind.TRANSFER
                 || hasStep(Step.Name.CREDIT)
                 || isApprovalRequested(ApprovalRole.PAYEE)

@@ -26,7 +26,8 @@ public final class TransferRow {
     /** The code of the saga's definition. It is 0 in a free row, and for a transfer that is no saga. */
     public static final RowField DEFINITION = LAYOUT.addWorkingField(8);
 
-    public static final RowField STEP_INDEX = LAYOUT.addWorkingField(5);
+    public static final RowField STEP_INDEX = LAYOUT.addWorkingField(4);
+    public static final RowField PAYEE_ATTESTED = LAYOUT.addWorkingField(1);
     public static final RowField KIND = LAYOUT.addField(4);
     public static final RowField STATE = LAYOUT.addWorkingField(3);
 

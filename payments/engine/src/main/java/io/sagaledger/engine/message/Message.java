@@ -9,8 +9,8 @@ import io.sagaledger.replica.machine.MachineMessage;
 
 /** What one shard sends to another through their exactly-once FIFO channel. */
 public sealed interface Message extends MachineMessage {
-    /** A message about one step of a saga. It is a view of its row. */
-    non-sealed interface ForStep extends Message {
+    /** A frequent message. It is a view of its row, which a log entry stores in columns. */
+    sealed interface WithRow extends Message permits Credit, StepRequest, StepReply {
         Row row();
     }
 

@@ -30,6 +30,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int LEVEL_2_STEP_REPLY = 11;
     private static final int STEP_REQUEST = 12;
     private static final int STEP_REPLY = 13;
+    private static final int CREDIT = 60;
     private static final int SETTINGS_SNAPSHOT = 20;
     private static final int QUOTA_REQUEST = 21;
     private static final int QUOTA_GRANT = 22;
@@ -48,11 +49,9 @@ public final class MessageCodec implements RecordFormat<Message> {
 
     public static void writeMessage(Message message, ByteWriter writer) {
         switch (message) {
-            case Message.ForStep step -> {
-                int typeCode = step instanceof StepRequest ? STEP_REQUEST : STEP_REPLY;
-                writer.writeByte(typeCode);
-                INSTANCE.getLayout(typeCode).writeRow(step.row(), writer);
-            }
+            case Credit credit -> writeRow(CREDIT, credit, writer);
+            case StepRequest request -> writeRow(STEP_REQUEST, request, writer);
+            case StepReply reply -> writeRow(STEP_REPLY, reply, writer);
             case Message.ForGroup group -> ((GroupMessage) group).writeTo(writer);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
@@ -147,6 +146,11 @@ public final class MessageCodec implements RecordFormat<Message> {
         }
     }
 
+    private static void writeRow(int typeCode, Message.WithRow message, ByteWriter writer) {
+        writer.writeByte(typeCode);
+        INSTANCE.getLayout(typeCode).writeRow(message.row(), writer);
+    }
+
     public static Message readMessage(ByteReader reader) {
         return INSTANCE.readBody(reader.readByte(), reader);
     }
@@ -154,6 +158,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     @Override
     public RowLayout getLayout(int typeCode) {
         return switch (typeCode) {
+            case CREDIT -> Credit.LAYOUT;
             case STEP_REQUEST -> StepRequest.LAYOUT;
             case STEP_REPLY -> StepReply.LAYOUT;
             default -> RowLayout.EMPTY;
@@ -163,6 +168,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     @Override
     public Message decodeRecord(int typeCode, Row row, ByteReader tail) {
         return switch (typeCode) {
+            case CREDIT -> new Credit(row);
             case STEP_REQUEST -> new StepRequest(row);
             case STEP_REPLY -> new StepReply(row);
             default -> readComponents(typeCode, tail);

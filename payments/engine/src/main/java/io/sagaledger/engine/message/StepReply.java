@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Answers a {@link StepRequest}. In its sender's outbox it also has the payer, the currency and the requested amount, so that a
  * consistent cut can account for it. The receiver's log omits those three.
  */
-public record StepReply(Row row) implements Message.ForStep {
+public record StepReply(Row row) implements Message.WithRow {
     static final RowLayout LAYOUT = new RowLayout();
     static final int DEFINITION = LAYOUT.addColumn();
     static final int STEP = LAYOUT.addColumn();

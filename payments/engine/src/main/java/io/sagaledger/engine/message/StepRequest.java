@@ -9,7 +9,7 @@ import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a shard to execute one step of one definition, for the saga in a slot of the sending shard. */
-public record StepRequest(Row row) implements Message.ForStep {
+public record StepRequest(Row row) implements Message.WithRow {
     static final RowLayout LAYOUT = new RowLayout();
     static final int DEFINITION = LAYOUT.addColumn();
     static final int STEP = LAYOUT.addColumn();

@@ -139,6 +139,16 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
                 : getFee();
     }
 
+    /** Returns whether an attestation of the payee was valid in the entry that started this saga. */
+    public boolean isPayeeAttested() {
+        return TransferRow.PAYEE_ATTESTED.get(values) != 0;
+    }
+
+    public void markPayeeAttested(int participantId) {
+        TransferRow.PAYEE_ATTESTED.set(values, 1);
+        setPayeeParticipantId(participantId);
+    }
+
     /** Returns whether the operator started this saga although the operator had frozen its payer. */
     public boolean isExemptFromFreeze() {
         return TransferRow.EXEMPT_FROM_FREEZE.get(values) != 0;

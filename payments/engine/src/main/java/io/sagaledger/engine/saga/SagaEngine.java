@@ -37,6 +37,10 @@ public final class SagaEngine {
         context = stepContext.machine();
     }
 
+    public StepContext getStepContext() {
+        return stepContext;
+    }
+
     /** Executes steps from the current one until the saga waits or ends. */
     public void runSaga(Saga saga) {
         continueSaga(saga, beginStep(saga));

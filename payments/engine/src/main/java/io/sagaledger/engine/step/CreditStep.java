@@ -1,5 +1,6 @@
 package io.sagaledger.engine.step;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.saga.Compensation;
@@ -20,7 +21,10 @@ import io.sagaledger.model.TransferState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Credits the payee on its shard, whose site, epoch and time the step records. */
+/**
+ * Credits the payee on its shard. With a valid attestation it sends an irrevocable credit and is done. Otherwise it waits for that shard's
+ * reply, whose site, epoch and time it records.
+ */
 public final class CreditStep implements RemoteAction {
     /** Credits without asking the payee's participant, which has decided already. */
     public static final StepDefinition STEP = new CreditStep(null).toDefinition();
@@ -51,7 +55,16 @@ public final class CreditStep implements RemoteAction {
         if (saga.getCapturedAmount() == 0) {
             saga.setCapturedAmount(saga.getAmount());
         }
-        return StepResult.Progress.WAITING;
+        if (!Attestations.isStillValid(saga, context)) {
+            return StepResult.Progress.WAITING;
+        }
+        MachineContext machine = context.machine();
+        machine.sendMessage(
+                machine.getSharding().getShard(saga.getPayee()),
+                machine.startCredit(saga.getSequence(), saga.getKeyHash())
+                        .setParties(saga.getPayer(), saga.getPayee(), saga.getPayeeParticipantId())
+                        .setAmount(saga.getCurrencyNumber(), saga.getCapturedAmount()));
+        return StepResult.Progress.DONE;
     }
 
     @Override

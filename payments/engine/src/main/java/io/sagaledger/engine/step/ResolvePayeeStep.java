@@ -14,6 +14,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.settings.ReplicatedSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,17 @@ public class ResolvePayeeStep implements RemoteAction {
             Compensation.NONE);
 
     protected ResolvePayeeStep() {}
+
+    /** Only the entry that starts a hold has its request. A hold that waits for its payer's approval must not name its payee's participant yet. */
+    @Override
+    public StepResult executeStep(Saga saga, StepContext context) {
+        if (saga.request instanceof CreateTransfer request
+                && Attestations.isValid(request.attestation(), saga.getPayee(), saga.getCurrencyNumber(), context)) {
+            saga.markPayeeAttested(request.attestation().participantId());
+            return StepResult.Progress.DONE;
+        }
+        return StepResult.Progress.WAITING;
+    }
 
     @Override
     public final StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The table of all saga definitions. */
 public final class SagaDefinitions {
-    /** A transfer with a payee hint starts with this definition. A {@link #TRANSFER} changes to it if the payee's shard requires approval. */
+    /** A transfer whose payee is attested starts with this definition. A {@link #TRANSFER} changes to it if the payee's shard requires approval. */
     public static final SagaDefinition PAYEE_APPROVED_TRANSFER = new SagaDefinition(
             6,
             TransferKind.TRANSFER,

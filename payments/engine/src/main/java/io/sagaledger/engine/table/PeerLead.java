@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
+import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.StepReply;
@@ -27,6 +28,7 @@ public final class PeerLead {
 
     public void recordMessage(Message message) {
         long peerMillis = switch (message) {
+            case Credit credit -> credit.getSettlementMillis();
             case StepRequest request -> request.getSenderMillis();
             case StepReply reply -> reply.getTimeMillis();
             case GroupMessage.OpenBranch request -> request.deadlineMillis();

@@ -7,6 +7,7 @@ import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class RequestFormat implements RecordFormat<Request> {
 
         Level2Requests.DECODERS_BY_CODE.forEach(this::addDecoder);
         Operations.ALL.forEach(spec -> addDecoder(spec.code(), spec.decoder()));
+        addDecoder(CreateTransfer.ATTESTED_TYPE_CODE, CreateTransfer.ATTESTED_DECODER);
     }
 
     private void addDecoder(int code, Function<ByteReader, ? extends Request> decoder) {

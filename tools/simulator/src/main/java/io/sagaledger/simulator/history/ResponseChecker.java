@@ -61,7 +61,7 @@ final class ResponseChecker {
                     Response.Positions _,
                     Response.Usage _,
                     Response.ReleasedHolds _,
-                    Response.PayeeHint _,
+                    Response.Attestation _,
                     Response.AuditRecords _,
                     Response.LossPage _,
                     Response.KeyMatchPage _,

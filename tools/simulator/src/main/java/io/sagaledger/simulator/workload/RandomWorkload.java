@@ -105,7 +105,7 @@ public final class RandomWorkload {
         }
         Request generated = generator.createRequest();
         Request request = generated instanceof CreateTransfer transfer && transfer.amount() % 2 == 0
-                ? transfer.withPayeeHint(fixture.getPayeeHint(transfer.payee()))
+                ? transfer.withAttestation(fixture.getPayeeHint(transfer.payee()))
                 : generated;
         if (request instanceof SweepFees sweep) {
             // These cuts are likely to find fees in a channel.

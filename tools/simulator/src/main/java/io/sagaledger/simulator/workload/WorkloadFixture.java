@@ -149,18 +149,18 @@ final class WorkloadFixture {
     }
 
     /** Returns a hint that a gateway can have read at some time. */
-    Response.PayeeHint getPayeeHint(long account) {
+    Response.Attestation getPayeeHint(long account) {
         return creations.stream()
                 .filter(creation -> hasCreditApprovals()
                         && creation.account() == account
                         && !PLAIN_PARTICIPANT.equals(creation.participant()))
                 .findFirst()
-                .map(creation -> new Response.PayeeHint(
+                .map(creation -> Response.Attestation.ofHint(
                         requireNonNull(tokensByParticipant.get(creation.participant()))
                                 .getFirst()
                                 .participantId(),
                         CurrencyCodes.toNumber(creation.currency())))
-                .orElse(Response.PayeeHint.NONE);
+                .orElse(Response.Attestation.NONE);
     }
 
     boolean containsAccount(long account) {

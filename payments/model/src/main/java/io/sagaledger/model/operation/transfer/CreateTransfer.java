@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
+import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -44,6 +45,18 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     private static final int TIMEOUT_MILLIS = LAYOUT.addColumn();
     private static final int FLAGS = LAYOUT.addColumn();
 
+    /** From level 5, a row of this type has the columns of an attestation after the others. */
+    public static final int ATTESTED_TYPE_CODE = 102;
+
+    private static final RowLayout ATTESTED_LAYOUT = LAYOUT.withMoreColumns(AttestationRow.WIDTH);
+
+    public static final RowDecoder<CreateTransfer> ATTESTED_DECODER = new RowDecoder<>(
+            ATTESTED_LAYOUT,
+            (row, tail) -> readFields(ATTESTED_TYPE_CODE, ATTESTED_LAYOUT, row, tail),
+            CreateTransfer::new);
+
+    private static final int TYPE_CODE = 100;
+
     private static final int HOLD_FLAG = 1;
     private static final int WAIT_FLAG = 2;
 
@@ -53,24 +66,24 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     private static final int REFERENCE_FLAG = 8;
     private static final int CURRENCY_FLAG = 16;
     private static final int ATTRIBUTES_FLAG = 32;
+
     private static final int PAYEE_HINT_FLAG = 64;
+
     private static final int TAIL_FLAGS =
             KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG;
-
-    private static final int MAX_HINT_BYTES = 16;
 
     private static final long BODY_MASK = Field.toMask(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
 
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
-            100,
+            TYPE_CODE,
             FeatureLevel.LEVEL_3,
             CreateTransfer.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,
             ShardKey.ACCOUNT,
             Idempotency.KEYED,
-            new RowDecoder<>(LAYOUT, CreateTransfer::readFields, CreateTransfer::new),
+            new RowDecoder<>(LAYOUT, (row, tail) -> readFields(TYPE_CODE, LAYOUT, row, tail), CreateTransfer::new),
             List.of(
                     new ApiRoute(
                             "create_transfer",
@@ -97,15 +110,15 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
      *
      * @param keyText null if the key is a UUID
      * @param currency what the sender states to be the currency of its account
-     * @param payeeHint the gateway's result of {@link FindPayee}; not compared on a retry
+     * @param payeeHint what stands for the attestation below level 5
      */
     private record Options(
             @Nullable String keyText,
             @Nullable String reference,
             @Nullable String currency,
             TransferAttributes attributes,
-            Response.PayeeHint payeeHint) {
-        static final Options NONE = new Options(null, null, null, TransferAttributes.NONE, Response.PayeeHint.NONE);
+            Response.Attestation payeeHint) {
+        static final Options NONE = new Options(null, null, null, TransferAttributes.NONE, Response.Attestation.NONE);
 
         private int getFlags() {
             return (keyText == null ? 0 : KEY_TEXT_FLAG)
@@ -129,7 +142,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 attributes.writeTo(tail);
             }
             if (payeeHint.isPresent()) {
-                payeeHint.writeFields(tail);
+                tail.writeVarLong(payeeHint.participantId());
+                tail.writeVarLong(payeeHint.currencyNumber());
             }
         }
 
@@ -139,7 +153,9 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                     (flags & REFERENCE_FLAG) == 0 ? null : tail.readString(),
                     (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
                     (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
-                    (flags & PAYEE_HINT_FLAG) == 0 ? Response.PayeeHint.NONE : Response.PayeeHint.readFields(tail));
+                    (flags & PAYEE_HINT_FLAG) == 0
+                            ? Response.Attestation.NONE
+                            : Response.Attestation.ofHint(tail.readVarInt(), tail.readVarLong()));
         }
     }
 
@@ -180,12 +196,12 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 record,
                 hold,
                 waitForOutcome,
-                new Options(packedKey.text(), reference, null, TransferAttributes.NONE, Response.PayeeHint.NONE));
+                new Options(packedKey.text(), reference, null, TransferAttributes.NONE, Response.Attestation.NONE));
     }
 
     private static void setTerms(
             RowRecord target, long account, PackedKey key, long payee, long amount, long timeoutMillis) {
-        target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
+        target.startRecord(TYPE_CODE, LAYOUT.getColumnCount());
         target.set(ACCOUNT, account);
         target.set(KEY_HIGH_BITS, key.highBits());
         target.set(KEY_LOW_BITS, key.lowBits());
@@ -202,32 +218,45 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
-        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+        var copy = new RowRecord(0, ATTESTED_LAYOUT.getColumnCount());
         setTerms(copy, account(), packedKey(), payee(), amount(), timeoutMillis());
         setOptions(
                 copy,
                 hold(),
                 waitForOutcome(),
-                new Options(packedKey().text(), reference(), newCurrency, newAttributes, payeeHint()));
+                new Options(packedKey().text(), reference(), newCurrency, newAttributes, Response.Attestation.NONE));
+        addAttestation(copy, attestation());
         return new CreateTransfer(copy);
     }
 
-    /** Returns this transfer, which has no hint, with {@code hint}. */
-    public CreateTransfer withPayeeHint(Response.PayeeHint hint) {
-        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+    /** Returns this transfer with {@code attestation}, unless that is absent. */
+    public CreateTransfer withAttestation(Response.Attestation attestation) {
+        var copy = new RowRecord(0, ATTESTED_LAYOUT.getColumnCount());
         copyTo(copy);
-        addPayeeHint(copy, hint);
+        addAttestation(copy, attestation);
         return new CreateTransfer(copy);
     }
 
-    /** Adds {@code hint} to the transfer in {@code target}, which has none. It is the last option, so the others stay encoded. */
-    public static void addPayeeHint(RowRecord target, Response.PayeeHint hint) {
-        if (hint.isPresent()) {
-            var tail = new ByteWriter(target.getTail().length + MAX_HINT_BYTES);
-            tail.writeRaw(target.getTail(), 0, target.getTail().length);
-            hint.writeFields(tail);
-            target.set(FLAGS, target.get(FLAGS) | PAYEE_HINT_FLAG);
-            target.setTail(tail.toByteArray());
+    /** Adds {@code attestation} to the transfer in {@code target}, unless it is absent. */
+    public static void addAttestation(RowRecord target, Response.Attestation attestation) {
+        if (attestation.isHint()) {
+            var transfer = new CreateTransfer(target);
+            Options options = transfer.getOptions();
+            setOptions(
+                    target,
+                    transfer.hold(),
+                    transfer.waitForOutcome(),
+                    new Options(
+                            options.keyText(),
+                            options.reference(),
+                            options.currency(),
+                            options.attributes(),
+                            attestation));
+        } else if (attestation.isPresent()) {
+            byte[] tail = target.getTail();
+            target.startRecord(ATTESTED_TYPE_CODE, ATTESTED_LAYOUT.getColumnCount());
+            target.setTail(tail);
+            AttestationRow.setColumns(target, LAYOUT.getColumnCount(), attestation);
         }
     }
 
@@ -279,8 +308,11 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         return getOptions().attributes();
     }
 
-    public Response.PayeeHint payeeHint() {
-        return getOptions().payeeHint();
+    /** Returns the result of {@link FindPayee} for the payee. It is not compared on a retry. */
+    public Response.Attestation attestation() {
+        return record.getTypeCode() == ATTESTED_TYPE_CODE
+                ? AttestationRow.readColumns(record, LAYOUT.getColumnCount())
+                : getOptions().payeeHint();
     }
 
     @SuppressWarnings(
@@ -329,7 +361,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                         reference,
                         fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
                         TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
-                        Response.PayeeHint.NONE));
+                        Response.Attestation.NONE));
     }
 
     public static long parsePayee(RequestFields fields, long payer) {
@@ -381,14 +413,19 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     @Override
+    public int getTypeCode() {
+        return record.getTypeCode();
+    }
+
+    @Override
     public void copyTo(RowRecord target) {
         target.copyBodyFrom(record);
     }
 
-    private static CreateTransfer readFields(Row row, ByteReader tail) {
-        var copy = new RowRecord(0, LAYOUT.getColumnCount());
-        copy.startRecord(SPEC.code(), LAYOUT.getColumnCount());
-        for (int column = 0; column < LAYOUT.getColumnCount(); column++) {
+    private static CreateTransfer readFields(int typeCode, RowLayout layout, Row row, ByteReader tail) {
+        var copy = new RowRecord(0, layout.getColumnCount());
+        copy.startRecord(typeCode, layout.getColumnCount());
+        for (int column = 0; column < layout.getColumnCount(); column++) {
             copy.set(column, row.get(column));
         }
         copy.readTail(tail, tail.getRemaining());
@@ -421,8 +458,16 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     @Override
     public String toString() {
-        return "CreateTransfer[account=%d, key=%s, payee=%d, amount=%d, timeoutMillis=%d, hold=%b, waitForOutcome=%b, %s]"
+        return "CreateTransfer[account=%d, key=%s, payee=%d, amount=%d, timeoutMillis=%d, hold=%b, waitForOutcome=%b, %s, %s]"
                 .formatted(
-                        account(), key(), payee(), amount(), timeoutMillis(), hold(), waitForOutcome(), getOptions());
+                        account(),
+                        key(),
+                        payee(),
+                        amount(),
+                        timeoutMillis(),
+                        hold(),
+                        waitForOutcome(),
+                        getOptions(),
+                        attestation());
     }
 }

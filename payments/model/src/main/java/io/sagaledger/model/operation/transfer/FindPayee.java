@@ -13,10 +13,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/**
- * Reads from the nearest replica which participant must approve a credit to {@code account}. An account's participant and currency never
- * change, so a stale answer is still true. No client sees it.
- */
+/** Asks the nearest replica, which may lag, for the attestation of {@code account}. No client sees it. */
 public record FindPayee(long account) implements Request.ForAccount, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int ACCOUNT = LAYOUT.addColumn();

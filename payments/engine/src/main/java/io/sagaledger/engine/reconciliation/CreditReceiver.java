@@ -1,0 +1,42 @@
+package io.sagaledger.engine.reconciliation;
+
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.message.Credit;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.Loss;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.Response;
+
+/** Applies irrevocable credits on the payee's shard. Only a forced recovery can leave one without its attested account, and it is then a loss. */
+public record CreditReceiver(MachineState state, HistoryAppender history) {
+    public void applyCredit(int sourceShard, Credit credit) {
+        Account payee = state.ledger.findAccount(credit.getPayee());
+        if (payee == null
+                || payee.getParticipantId() != credit.getPayeeParticipantId()
+                || payee.checkCredit(credit.getCurrencyNumber()) != null
+                || !payee.hasBalanceCapacity(credit.getAmount())) {
+            listLoss(sourceShard, credit);
+            return;
+        }
+        payee.creditFunds(credit.getAmount());
+        history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.getAmount(), credit.getId(sourceShard));
+    }
+
+    private void listLoss(int sourceShard, Credit credit) {
+        state.losses.putLoss(new Loss(
+                new Losses.Transfer(
+                        credit.getId(sourceShard),
+                        false,
+                        credit.getPayee(),
+                        CurrencyCodes.toCode(credit.getCurrencyNumber()),
+                        credit.getAmount(),
+                        credit.getSettlementMillis(),
+                        credit.getPayer(),
+                        Response.Transfer.UNKNOWN_PARTICIPANT,
+                        credit.getPayeeParticipantId()),
+                Loss.State.OPEN));
+    }
+}
