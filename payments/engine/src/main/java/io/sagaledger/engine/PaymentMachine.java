@@ -107,6 +107,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();
         }
+        state.barriers.removeExpiredFences();
         if (context.getRules().shrinksTables() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
             state.sagas.shrinkTables();
             state.losses.removeExpiredRepairs();
@@ -192,6 +193,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 state.allowance.onSettingsSnapshot();
             }
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
+            case Message.Barrier barrier -> state.barriers.applyBarrier(sourceShard, barrier);
+            case Message.BarrierReply reply -> new SuspensionBarrier(state).applyBarrierReply(sourceShard, reply);
+            case Message.RefusedCredit(Losses.Transfer credit) -> creditReceiver.applyRefusal(credit);
             case Message.RepeatCredit(Losses.Transfer credit) -> creditRepeater.applyRequest(credit);
             case Message.RepeatResult result -> creditRepeater.applyResult(result);
             case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);

@@ -268,8 +268,7 @@ class PayeeApprovalTest {
 
     @Test
     void asksInTheFirstCommitWithAHintAndIgnoresTheHintOnARetry() {
-        var attestation = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
-        var hint = Response.Attestation.ofHint(attestation.participantId(), attestation.currencyNumber());
+        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
         var waiting = (Response.Transfer)
                 cluster.submitRequest(createRequest("key", PAYEE, 100, false).withAttestation(hint));
 
@@ -280,7 +279,7 @@ class PayeeApprovalTest {
         assertThat(cluster.runSaga(createVerdict(waiting.id(), true, 1)).reason())
                 .isEqualTo(Reason.PAYEE_CLOSED);
         assertThat(describeTasks()).endsWith("PAYEE CANCEL_NOTICE");
-        for (long account : new long[] {PAYEE, PAYER, 900}) {
+        for (long account : new long[] {PAYEE, 900}) {
             assertThat(cluster.submitRequest(sender, new FindPayee(account))).isEqualTo(Response.Attestation.NONE);
         }
     }

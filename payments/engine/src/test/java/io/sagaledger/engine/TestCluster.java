@@ -11,6 +11,7 @@ import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
@@ -21,6 +22,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutParticipant;
@@ -42,6 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,6 +61,7 @@ final class TestCluster {
     static final long TIMEOUT_MILLIS = 10_000;
 
     private static final long TICK_MILLIS = 50;
+    private static final int MAX_CLOSURE_ATTEMPT_COUNT = 20;
 
     private final long[] leadMillisByShard = new long[SHARDING.getGroupCount()];
     private final List<TestReplica> owners;
@@ -234,8 +238,21 @@ final class TestCluster {
 
     /** Delivers the oldest message of {@code sourceShard}, and returns whether there was one. */
     boolean deliverMessage(int sourceShard) {
-        TestReplica.SentMessage message = owners.get(sourceShard).outbox.poll();
+        return deliverFirstMessage(sourceShard, _ -> true);
+    }
+
+    /** Delivers the oldest message of one channel, and returns whether there was one. */
+    boolean deliverMessage(int sourceShard, int destinationShard) {
+        return deliverFirstMessage(sourceShard, message -> message.destination() == destinationShard);
+    }
+
+    private boolean deliverFirstMessage(int sourceShard, Predicate<TestReplica.SentMessage> filter) {
+        TestReplica.SentMessage message = owners.get(sourceShard).outbox.stream()
+                .filter(filter)
+                .findFirst()
+                .orElse(null);
         if (message != null) {
+            owners.get(sourceShard).outbox.remove(message);
             owners.get(message.destination())
                     .machine
                     .prefetchCommands(List.of(), List.of(decodeAsLogged(message.bytes())));
@@ -244,6 +261,20 @@ final class TestCluster {
                     replica -> replica.machine.applyMessage(sourceShard, decodeAsLogged(message.bytes())));
         }
         return message != null;
+    }
+
+    /** Delivers the barriers and their replies before all other messages, so that a closure can overtake the requests in transit. */
+    private void deliverBarriers() {
+        for (int round = 0; round < 2; round++) {
+            for (int shard = 0; shard < owners.size(); shard++) {
+                while (deliverFirstMessage(shard, TestCluster::isBarrierOrReply)) {}
+            }
+        }
+    }
+
+    private static boolean isBarrierOrReply(TestReplica.SentMessage sent) {
+        Message message = MessageCodec.readMessage(new ByteReader(sent.bytes()));
+        return message instanceof Message.Barrier || message instanceof Message.BarrierReply;
     }
 
     /** Passes a message through the columns of a log entry, which omit some of its fields. */
@@ -267,9 +298,19 @@ final class TestCluster {
         return submitRequest(Principal.OPERATOR, request);
     }
 
-    /** Returns the response, or the transfer after the first commit if the client must wait. Null means that it is submitted again. */
+    /** Returns the response, or the transfer after the first commit if the client must wait. Null means that it is submitted again.
+     * A closure is repeated until its barrier is complete. */
     Response submitRequest(Principal principal, Request request) {
         CompletableFuture<Response> response = startRequest(principal, request);
+        if (request instanceof UpdateAccount update && update.status() == AccountStatus.CLOSED) {
+            for (int attempt = 0;
+                    response.isDone() && response.join() == null && attempt < MAX_CLOSURE_ATTEMPT_COUNT;
+                    attempt++) {
+                advanceTime(attempt == 0 ? 0 : TICK_MILLIS);
+                deliverBarriers();
+                response = startRequest(principal, request);
+            }
+        }
         if (response.isDone()) {
             return response.join();
         }

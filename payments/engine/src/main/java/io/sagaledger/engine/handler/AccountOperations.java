@@ -182,6 +182,12 @@ final class AccountOperations {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
+        // A closed account has no valid attestation. Until the barrier is complete, the closure has no visible effect.
+        if (request.status() == AccountStatus.CLOSED
+                && account.getStatus() != AccountStatus.CLOSED
+                && !state.barriers.tryDrainAccount(request.account())) {
+            return new ApplyResult.Resubmit(true);
+        }
         if (context.getRules().countsAccountUpdates()) {
             account.incrementVersion();
         }

@@ -5,6 +5,7 @@ import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -16,16 +17,32 @@ import java.util.function.IntPredicate;
 
 /**
  * Aborts the undecided groups that would pay from or to a suspended participant. A coordinator can commit until the abort request reaches
- * it, so the shard confirms the suspension only once those groups have ended. The hooks for settings run before the change is applied.
+ * it, so the shard confirms the suspension only once those groups have ended. A suspension or a new credit approval also waits until the
+ * credits that this shard sent under the earlier settings are applied. The hooks for settings run before the change is applied.
  */
 public record SuspensionBarrier(MachineState state) {
     public void onSettingsChange(Request.SettingsWrite write) {
         Request change = write instanceof UpdateParticipant update ? update.change() : write;
-        if (change instanceof PutParticipant put && put.controls().status() == ParticipantStatus.SUSPENDED) {
-            Settings.Participant participant =
-                    state.settings.getSettings().participants().get(put.name());
-            awaitGroups(id -> participant != null && id == participant.id());
+        if (!(change instanceof PutParticipant put)) {
+            return;
         }
+        Settings settings = state.settings.getSettings();
+        Settings.Participant participant = settings.participants().get(put.name());
+        if (participant == null) {
+            return;
+        }
+        if (put.controls().status() == ParticipantStatus.SUSPENDED) {
+            awaitGroups(id -> id == participant.id());
+        }
+        if (restrictsCredits(put.applyTo(settings).getParticipant(put.name()))) {
+            state.barriers.startFlush();
+        }
+    }
+
+    private boolean restrictsCredits(Settings.Participant next) {
+        return (next.controls().status() == ParticipantStatus.SUSPENDED && !state.settings.isSuspended(next.id()))
+                || (next.approvesRole(ApprovalRole.PAYEE)
+                        && !state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, next.id()));
     }
 
     public void onSettingsSnapshot(Settings snapshot) {
@@ -33,6 +50,9 @@ public record SuspensionBarrier(MachineState state) {
             Settings.Participant participant = snapshot.participantsById().get(id);
             return participant != null && participant.controls().status() == ParticipantStatus.SUSPENDED;
         });
+        if (snapshot.participants().values().stream().anyMatch(this::restrictsCredits)) {
+            state.barriers.startFlush();
+        }
     }
 
     private void awaitGroups(IntPredicate isSuspended) {
@@ -76,12 +96,24 @@ public record SuspensionBarrier(MachineState state) {
         NavigableSet<Long> groupNumbers = state.suspendedGroupNumbers;
         while (!groupNumbers.isEmpty() && !state.groups.getBranchesByNumber().containsKey(groupNumbers.first())) {
             groupNumbers.removeFirst();
-            if (groupNumbers.isEmpty()) {
-                state.context.sendMessage(
-                        state.context.getSharding().getControlShard(),
-                        new Message.SettingsConfirmation(
-                                state.settings.getSettings().version()));
-            }
+            sendWithheldConfirmation();
+        }
+    }
+
+    public void applyBarrierReply(int sourceShard, Message.BarrierReply reply) {
+        boolean wasFlushing = state.barriers.isFlushing();
+        state.barriers.applyReply(sourceShard, reply);
+        if (wasFlushing) {
+            sendWithheldConfirmation();
+        }
+    }
+
+    private void sendWithheldConfirmation() {
+        if (state.canConfirmSettings()) {
+            state.context.sendMessage(
+                    state.context.getSharding().getControlShard(),
+                    new Message.SettingsConfirmation(
+                            state.settings.getSettings().version()));
         }
     }
 }

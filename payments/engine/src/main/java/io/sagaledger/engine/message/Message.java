@@ -25,6 +25,15 @@ public sealed interface Message extends MachineMessage {
         public static final long REFUSED = 0;
     }
 
+    /** Invalidates the sender's attestations below {@code number} in the buckets of {@code bucketMask}. */
+    record Barrier(long number, long bucketMask) implements Message {}
+
+    /** Answers the {@link Barrier} with {@code answeredNumber}. {@code senderNumber} is that of the sender's own latest barrier. */
+    record BarrierReply(long answeredNumber, long senderNumber) implements Message {}
+
+    /** Returns an irrevocable {@code credit} whose account a forced recovery has lost, replaced or closed. */
+    record RefusedCredit(Losses.Transfer credit) implements Message {}
+
     /** Replicates a change that the control shard has applied. */
     record SettingsChange(Request.SettingsWrite write) implements Message {}
 

@@ -44,6 +44,9 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int RECOUNT = 33;
     private static final int RECOUNT_REPLY = 34;
     private static final int MISSING_LEG = 35;
+    private static final int BARRIER = 61;
+    private static final int BARRIER_REPLY = 62;
+    private static final int REFUSED_CREDIT = 63;
 
     private MessageCodec() {}
 
@@ -60,6 +63,20 @@ public final class MessageCodec implements RecordFormat<Message> {
             case Message.RepeatCredit(Losses.Transfer credit) -> {
                 writer.writeByte(REPEAT_CREDIT);
                 credit.writeTo(writer);
+            }
+            case Message.RefusedCredit(Losses.Transfer credit) -> {
+                writer.writeByte(REFUSED_CREDIT);
+                credit.writeTo(writer);
+            }
+            case Message.Barrier(long number, long bucketMask) -> {
+                writer.writeByte(BARRIER);
+                writer.writeVarLong(number);
+                writer.writeLong(bucketMask);
+            }
+            case Message.BarrierReply(long answeredNumber, long senderNumber) -> {
+                writer.writeByte(BARRIER_REPLY);
+                writer.writeVarLong(answeredNumber);
+                writer.writeVarLong(senderNumber);
             }
             case Message.RepeatResult(TransferId id, long creditMillis) -> {
                 writer.writeByte(REPEAT_RESULT);
@@ -184,6 +201,9 @@ public final class MessageCodec implements RecordFormat<Message> {
             case SETTINGS_CHANGE -> toSettingsChange(Operations.readRequest(reader));
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
+            case REFUSED_CREDIT -> new Message.RefusedCredit(Losses.Transfer.readFrom(reader));
+            case BARRIER -> new Message.Barrier(reader.readVarLong(), reader.readLong());
+            case BARRIER_REPLY -> new Message.BarrierReply(reader.readVarLong(), reader.readVarLong());
             case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());
             case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader), 1);
             case QUOTA_REQUEST_WITH_COUNT -> new Message.QuotaRequest(QuotaId.readFrom(reader), reader.readVarInt());

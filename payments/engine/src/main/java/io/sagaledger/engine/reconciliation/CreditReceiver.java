@@ -2,6 +2,7 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Credit;
+import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.ledger.Account;
@@ -18,16 +19,18 @@ public record CreditReceiver(MachineState state, HistoryAppender history) {
                 || payee.getParticipantId() != credit.getPayeeParticipantId()
                 || payee.checkCredit(credit.getCurrencyNumber()) != null
                 || !payee.hasBalanceCapacity(credit.getAmount())) {
-            listLoss(sourceShard, credit);
+            refuseCredit(sourceShard, credit);
             return;
         }
         payee.creditFunds(credit.getAmount());
         history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.getAmount(), credit.getId(sourceShard));
     }
 
-    private void listLoss(int sourceShard, Credit credit) {
-        state.losses.putLoss(new Loss(
-                new Losses.Transfer(
+    /** The payer's shard keeps the losses of its transfers. */
+    private void refuseCredit(int sourceShard, Credit credit) {
+        state.context.sendMessage(
+                sourceShard,
+                new Message.RefusedCredit(new Losses.Transfer(
                         credit.getId(sourceShard),
                         false,
                         credit.getPayee(),
@@ -36,7 +39,22 @@ public record CreditReceiver(MachineState state, HistoryAppender history) {
                         credit.getSettlementMillis(),
                         credit.getPayer(),
                         Response.Transfer.UNKNOWN_PARTICIPANT,
-                        credit.getPayeeParticipantId()),
+                        credit.getPayeeParticipantId())));
+    }
+
+    /** Runs on the payer's shard. */
+    public void applyRefusal(Losses.Transfer credit) {
+        state.losses.putLoss(new Loss(
+                new Losses.Transfer(
+                        credit.id(),
+                        false,
+                        credit.payee(),
+                        credit.currency(),
+                        credit.amount(),
+                        credit.timeMillis(),
+                        credit.payer(),
+                        state.ledger.getAccount(credit.payer()).getParticipantId(),
+                        credit.payeeParticipantId()),
                 Loss.State.OPEN));
     }
 }

@@ -301,6 +301,8 @@ public final class PaymentReconciler implements ChannelReconciler {
     public void applyResumption(int peerShard) {
         if (isControlShard(peerShard)) {
             state.allowance.setAwaitsResumption(false);
+        } else {
+            state.barriers.applyResumption(peerShard);
         }
         if (isAwaited(peerShard)) {
             state.awaitedPeers.removePeer(peerShard, () -> {
@@ -334,7 +336,9 @@ public final class PaymentReconciler implements ChannelReconciler {
             state.allowance.forgetPendingClaims();
             state.allowance.requestRecounts();
         } else {
+            // The repeated credits must precede every barrier and reply.
             creditRepeater.sendRequests(peerShard);
+            state.barriers.applyChannelReset(peerShard);
             completeCreditedSagas(peerShard);
             engine.repeatRequests(peerShard);
             if (context.getRules().repairsLosses()) {

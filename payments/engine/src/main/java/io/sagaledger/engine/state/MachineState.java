@@ -108,7 +108,7 @@ public final class MachineState {
         refunds = new RefundCounters(context, ledger);
         sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
         settings = new ReplicatedSettings(
-                config.sharding().shardCount(), new SettingsChannel(context, suspendedGroupNumbers::isEmpty));
+                config.sharding().shardCount(), new SettingsChannel(context, this::canConfirmSettings));
         notices = new OutcomeNotices(context, ledger);
         allowance = new IssuanceAllowance(context);
         groups = new GroupTable(context);
@@ -122,8 +122,13 @@ public final class MachineState {
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
         peerLead = new PeerLead(context);
-        barriers = new CreditBarriers(context);
+        barriers = new CreditBarriers(context, sagas::getLastSequence);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
+    }
+
+    /** Returns whether no group and no credit in transit can still break the settings that this shard has applied. */
+    public boolean canConfirmSettings() {
+        return suspendedGroupNumbers.isEmpty() && !barriers.isFlushing();
     }
 
     public SagaEngine createEngine(HistoryAppender history) {

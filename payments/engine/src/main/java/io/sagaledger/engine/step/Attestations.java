@@ -63,7 +63,7 @@ public final class Attestations {
         int payeeShard = machine.getSharding().getShard(saga.getPayee());
         return payeeShard != machine.getShard()
                 && machine.getGeneration(payeeShard) != ReconciledGenerations.SUSPENDED
-                && context.barriers().isCurrent(payeeShard, saga.getPayee(), 0)
+                && context.barriers().isUnchangedSince(payeeShard, saga.getPayee(), saga.getSequence())
                 && !context.settings().isSuspended(saga.getPayeeParticipantId());
     }
 }

@@ -7,36 +7,36 @@ import io.sagaledger.codec.ByteWriter;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class ReceivedBarriersTest {
+class BucketMinimumsTest {
     private static final int SHARD_COUNT = 3;
     private static final int ACCOUNT_COUNT = 100;
 
     @Test
     void matchesMinimumPerAccountAcrossSnapshots() {
         var random = new SplittableRandom(1);
-        var barriers = new ReceivedBarriers(SHARD_COUNT);
+        var minimums = new BucketMinimums(SHARD_COUNT);
         long[][] expectedMinimums = new long[SHARD_COUNT][ACCOUNT_COUNT];
         for (int round = 0; round < 100; round++) {
             int shard = random.nextInt(SHARD_COUNT);
-            long barrierNumber = round + random.nextInt(10);
-            long bucketMask = random.nextInt(4) == 0 ? ReceivedBarriers.ALL_BUCKETS : random.nextLong();
-            barriers.raiseMinimums(shard, barrierNumber, bucketMask);
-            barriers = copyThroughSnapshot(barriers);
+            long value = round + random.nextInt(10);
+            long bucketMask = random.nextInt(4) == 0 ? BucketMinimums.ALL_BUCKETS : random.nextLong();
+            minimums.raiseMinimums(shard, value, bucketMask);
+            minimums = copyThroughSnapshot(minimums);
             for (int account = 0; account < ACCOUNT_COUNT; account++) {
-                if ((bucketMask & ReceivedBarriers.getBucketMask(account)) != 0) {
-                    expectedMinimums[shard][account] = Math.max(expectedMinimums[shard][account], barrierNumber);
+                if ((bucketMask & BucketMinimums.getBucketMask(account)) != 0) {
+                    expectedMinimums[shard][account] = Math.max(expectedMinimums[shard][account], value);
                 }
                 long minimum = expectedMinimums[shard][account];
-                assertThat(barriers.isCurrent(shard, account, minimum)).isTrue();
-                assertThat(barriers.isCurrent(shard, account, minimum - 1)).isFalse();
+                assertThat(minimums.isReached(shard, account, minimum)).isTrue();
+                assertThat(minimums.isReached(shard, account, minimum - 1)).isFalse();
             }
         }
     }
 
-    private static ReceivedBarriers copyThroughSnapshot(ReceivedBarriers barriers) {
+    private static BucketMinimums copyThroughSnapshot(BucketMinimums minimums) {
         var writer = new ByteWriter();
-        barriers.writeTo(writer);
-        var copy = new ReceivedBarriers(SHARD_COUNT);
+        minimums.writeTo(writer);
+        var copy = new BucketMinimums(SHARD_COUNT);
         copy.restore(new ByteReader(writer.toByteArray()));
         return copy;
     }
