@@ -6,7 +6,9 @@ import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.DisclosureRules;
 import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.ImpliedMessages;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.MachineSettings;
@@ -14,6 +16,11 @@ import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.result.DisclosureGate;
+import io.sagaledger.replica.result.OutcomeWaiters;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.ReplyDispatcher;
+import io.sagaledger.replica.worker.HostContext;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -51,6 +58,11 @@ public final class Stubs {
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
             case "getRequestFormat" -> TestRequest.FORMAT;
             case "getMessageFormat" -> TestMessage.FORMAT;
+            case "getDisclosureRules" ->
+                createStub(DisclosureRules.class, (_, output) -> {
+                    ((ImpliedMessages) output[output.length - 1]).addAll();
+                    return null;
+                });
             case "decodeResponse" -> TestResponse.decodeRow((ResponseRow) arguments[0]);
             case "readResponse" -> TestResponse.readFrom((ByteReader) arguments[0]);
             default -> null;
@@ -91,6 +103,13 @@ public final class Stubs {
                 };
             default -> null;
         });
+    }
+
+    /** Returns a resolver for a shard that sends no irrevocable message. */
+    public static ResultResolver createResolver(HostContext context, ReplyDispatcher replies) {
+        var gate = new DisclosureGate(context, (_, _) -> true, () -> true, replies);
+        return new ResultResolver(
+                createStore(_ -> {}), new OutcomeWaiters(context, replies, gate), replies, gate, () -> _ -> 0);
     }
 
     public static HostEnvironment createEnvironment(LongSupplier nanoClock) {

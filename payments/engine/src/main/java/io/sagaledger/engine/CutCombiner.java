@@ -2,10 +2,12 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.handler.ParticipantReports;
+import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.model.BranchCapture;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -14,9 +16,11 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,12 +33,13 @@ import java.util.stream.Stream;
 
 /**
  * Combines the shards' parts of a query at a cut with the money that is in a channel. An amount stops being an open hold when its
- * credit commits, and collected fees count as a balance all the way to their account. Every leg of a group counts as
+ * credit commits, an irrevocable credit counts as paid from its settlement on, and collected fees count as a balance all the way to their account. Every leg of a group counts as
  * settled if a shard of the cut knows of the commit, and otherwise none has moved.
  */
 public final class CutCombiner {
     private final List<MachineResponse> parts;
-    private final List<StepReply> repliesInTransit;
+    private final List<StepReply> repliesInTransit = new ArrayList<>();
+    private final List<Credit> creditsInTransit = new ArrayList<>();
 
     /** The branches that have yet to apply movements of a group whose commit the cut contains. */
     private final List<BranchCapture> committedBranches;
@@ -44,9 +49,14 @@ public final class CutCombiner {
                 .map(part -> part instanceof Response.WithBranches wrapper ? wrapper.result() : part)
                 .toList();
         committedBranches = selectUnappliedBranches(listBranches(parts));
-        repliesInTransit = messagesInTransit.stream()
-                .map(message -> (StepReply) MessageCodec.readMessage(message))
-                .toList();
+        for (ByteReader encoded : messagesInTransit) {
+            Message message = MessageCodec.readMessage(encoded);
+            if (message instanceof Credit credit) {
+                creditsInTransit.add(credit);
+            } else {
+                repliesInTransit.add((StepReply) message);
+            }
+        }
     }
 
     public static Response.CommittedGroups listCommittedGroups(List<MachineResponse> parts) {
@@ -80,18 +90,28 @@ public final class CutCombiner {
     }
 
     public static boolean affectsResult(CutRequest query, Message message) {
+        if (message instanceof Credit credit) {
+            // A part that shows a settlement waits for its credit anyway. Only a result with both sides must add it.
+            return query instanceof GetAccounts(long[] ids)
+                    ? containsId(ids, credit.getPayer()) && containsId(ids, credit.getPayee())
+                    : query instanceof GetAudit;
+        }
         if (!(message instanceof StepReply reply) || !reply.isExecuted() || reply.isForLeg()) {
             return false;
         }
         boolean credited = reply.getStep() == Step.Name.CREDIT;
         boolean carriesFees = reply.getStep() == Step.Name.COLLECT_FEES && reply.getMovedAmount() > 0;
         return switch (query) {
-            case GetAccounts(long[] ids) -> credited && Arrays.stream(ids).anyMatch(id -> id == reply.getPayer());
+            case GetAccounts(long[] ids) -> credited && containsId(ids, reply.getPayer());
             case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.getCurrency());
             // A payment enters the positions when it is settled.
             case Request.ParticipantReport _ -> false;
             default -> credited || carriesFees;
         };
+    }
+
+    private static boolean containsId(long[] ids, long id) {
+        return Arrays.stream(ids).anyMatch(other -> other == id);
     }
 
     public Response buildResponse(CutRequest query) {
@@ -114,6 +134,7 @@ public final class CutCombiner {
         repliesInTransit.forEach(
                 credit -> creditedByPayer.merge(credit.getPayer(), credit.getRequestedAmount(), Long::sum));
         Map<Long, Long> balanceChanges = new HashMap<>();
+        creditsInTransit.forEach(credit -> balanceChanges.merge(credit.getPayee(), credit.getAmount(), Long::sum));
         streamGroupMovements().forEach(movement -> {
             balanceChanges.merge(movement.account(), movement.getBalanceChange(), Long::sum);
             creditedByPayer.merge(movement.account(), -movement.getHeldChange(), Long::sum);
@@ -155,6 +176,12 @@ public final class CutCombiner {
                     .forEach((currency, totals) -> currencies.merge(currency, totals, Response.Audit.Totals::plus));
             inFlight += audit.inFlight();
             losses = losses.plus(audit.losses());
+        }
+        for (Credit credit : creditsInTransit) {
+            currencies.merge(
+                    CurrencyCodes.toCode(credit.getCurrencyNumber()),
+                    new Response.Audit.Totals(0, credit.getAmount(), 0),
+                    Response.Audit.Totals::plus);
         }
         for (StepReply reply : repliesInTransit) {
             var correction = reply.getStep() == Step.Name.CREDIT

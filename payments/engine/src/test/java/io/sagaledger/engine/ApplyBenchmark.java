@@ -227,7 +227,7 @@ final class ApplyBenchmark implements HistoryWriter {
     }
 
     private void handleEffect(Effect effect) {
-        if (effect instanceof Effect.SendMessage(int destinationShard, ByteWriter message)) {
+        if (effect instanceof Effect.SendMessage(int destinationShard, ByteWriter message, var _)) {
             ByteWriter inbox = inboxes[(round + MESSAGE_DELAY_ROUNDS) % inboxes.length][destinationShard];
             inbox.writeByte(shard);
             inbox.writeBytes(message.getArray(), 0, message.size());

@@ -57,6 +57,10 @@ public final class AccountResponseRow {
         }
     }
 
+    public static long getId(ResponseRow row) {
+        return row.get(ID);
+    }
+
     public static Response.Account getAccount(ResponseRow row) {
         return new Response.Account(
                 row.get(ID),

@@ -11,6 +11,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's end of the channels from its shard. It delivers a committed message to the destination's replica in its own site if that is
  * the owner, which so has the message without a WAN crossing, or if that must relay it.
  */
-public final class ChannelSender {
+public final class ChannelSender implements ChannelProgress {
     private static final int MAX_RESENT_MESSAGES = 16_384;
     private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 500_000_000;
 
@@ -38,6 +39,14 @@ public final class ChannelSender {
 
     /** By destination, the highest sequence that one of its replicas has reported as applied. */
     private final long[] reportedSequences;
+
+    /** By destination, the last sequence after the entry that last resumed the channel, or 0. */
+    private final long[] resumedSequences;
+
+    /** The channels that the present entry has resumed. */
+    private final IntArrayList resumedDestinations = new IntArrayList(0);
+
+    private boolean hasNewPosition;
 
     /** The windows of the destinations that have a backlog. */
     private final Map<Integer, ChannelWindow> windows = new TreeMap<>();
@@ -64,6 +73,7 @@ public final class ChannelSender {
         shard = replica.getShard();
         localSite = context.getSite();
         reportedSequences = new long[context.getTopology().sharding().getGroupCount()];
+        resumedSequences = new long[reportedSequences.length];
         stalls = new StallDetector(reportedSequences.length, new Progress());
     }
 
@@ -74,6 +84,7 @@ public final class ChannelSender {
     }
 
     public void onStateReplaced() {
+        Arrays.fill(resumedSequences, 0);
         for (int destination = 0; destination < reportedSequences.length; destination++) {
             stalls.watchChannel(destination);
         }
@@ -112,6 +123,8 @@ public final class ChannelSender {
     /** Forgets what was reported under the earlier sequences, and sends the first messages that the resumption kept. */
     public void onChannelResumed(int destination) {
         reportedSequences[destination] = 0;
+        resumedSequences[destination] = Long.MAX_VALUE;
+        resumedDestinations.add(destination);
         stalls.watchChannel(destination);
         if (destinations.getOwnerSite(destination) == localSite) {
             resendMessages(
@@ -122,11 +135,32 @@ public final class ChannelSender {
         }
     }
 
+    /** Follows each entry. One that resumes a channel also repeats the irrevocable messages that the destination lacks. */
+    public void onEntryApplied() {
+        while (!resumedDestinations.isEmpty()) {
+            int destination = resumedDestinations.removeLast();
+            resumedSequences[destination] = getOutboxes().getLastSequence(destination);
+        }
+    }
+
+    @Override
+    public boolean isCommitted(int destination, long sequence) {
+        return getConfirmedSequence(destination) >= sequence
+                && getCommittedSequence(destination) >= Math.max(sequence, resumedSequences[destination]);
+    }
+
+    /** Returns whether a destination has reported progress since the previous call. */
+    public boolean pollNewPosition() {
+        boolean result = hasNewPosition;
+        hasNewPosition = false;
+        return result;
+    }
+
     /**
      * Returns the sequence up to which {@code destination} is known to have committed this shard's messages. A resumption gives the unapplied
      * messages new sequences, so the result says nothing about a sequence from before the channel's last resumption.
      */
-    public long getCommittedSequence(int destination) {
+    long getCommittedSequence(int destination) {
         return hasValidSequences(destination)
                 ? Math.min(getConfirmedSequence(destination), getOutboxes().getLastSequence(destination))
                 : getOutboxes().getTrimmedSequence(destination);
@@ -154,6 +188,7 @@ public final class ChannelSender {
                         || appliedSequence - getOutboxes().getLastSequence(destination)
                                 < ChannelPosition.SEQUENCE_JUMP)) {
             reportedSequences[destination] = appliedSequence;
+            hasNewPosition = true;
             reportedCutNumber = Math.max(reportedCutNumber, cutNumber);
         }
     }

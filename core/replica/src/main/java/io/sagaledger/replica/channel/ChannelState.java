@@ -3,6 +3,7 @@ package io.sagaledger.replica.channel;
 import static io.sagaledger.replica.channel.ChannelCounters.APPLIED_SEQUENCE;
 import static io.sagaledger.replica.channel.ChannelCounters.SENT_EPOCH;
 
+import com.carrotsearch.hppc.procedures.LongObjectProcedure;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -106,6 +107,18 @@ public final class ChannelState {
         messageBuffer.writeVarLong(cutNumber);
         outboxes.appendMessage(destination, messageBuffer);
         return messageBuffer;
+    }
+
+    /** Passes the sequence and the payload of each retained message to {@code destination}, except epoch markers. */
+    public void forEachPayload(int destination, LongObjectProcedure<ByteReader> action) {
+        MessageQueue outbox = outboxes.loadQueue(destination);
+        for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
+            ByteReader message = outbox.get(sequence);
+            var _ = Header.readFrom(message);
+            if (message.hasRemaining()) {
+                action.apply(sequence, message);
+            }
+        }
     }
 
     public void recordEpochMarker(int source, long epoch) {

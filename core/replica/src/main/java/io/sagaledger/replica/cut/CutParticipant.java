@@ -1,9 +1,6 @@
 package io.sagaledger.replica.cut;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.channel.ChannelSuspensions;
-import io.sagaledger.replica.channel.MessageQueue;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
@@ -190,16 +187,13 @@ public final class CutParticipant {
     private List<Reply.OutboxMessage> listAffectingMessages(CutRequest query) {
         List<Reply.OutboxMessage> messages = new ArrayList<>();
         for (int shard : new TreeSet<>(query.getShards(context.getTopology().sharding()))) {
-            MessageQueue outbox = state.get().getChannels().getOutboxes().loadQueue(shard);
-            for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
-                ByteReader message = outbox.get(sequence);
-                var _ = ChannelState.Header.readFrom(message);
-                if (message.hasRemaining() && state.get().getMachine().affectsCut(query, message.duplicate())) {
+            state.get().getChannels().forEachPayload(shard, (sequence, message) -> {
+                if (state.get().getMachine().affectsCut(query, message.duplicate())) {
                     int start = message.getPosition();
                     byte[] payload = Arrays.copyOfRange(message.getArray(), start, start + message.getRemaining());
                     messages.add(new Reply.OutboxMessage(shard, sequence, payload));
                 }
-            }
+            });
         }
         return messages;
     }

@@ -151,7 +151,8 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
     }
 
     private void answerRead(Principal principal, MachineRequest read, int sink, long callId) {
-        results.resolveReadResult(principal.participantId(), machine.get().executeRead(principal, read), sink, callId);
+        results.resolveReadResult(
+                principal.participantId(), read, machine.get().executeRead(principal, read), sink, callId);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
@@ -160,7 +161,7 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {
             results.resolveReadResult(
-                    principal.participantId(), replica.isServing() ? result : refuseWait(result), sink, callId);
+                    principal.participantId(), read, replica.isServing() ? result : refuseWait(result), sink, callId);
         } else if (replica.isServing()) {
             confirmRead(principal, read, sink, callId);
         } else {

@@ -30,7 +30,9 @@ import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.log.StateHashComparator;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.IrrevocableMessage;
 import io.sagaledger.replica.machine.MachineConfig;
+import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
@@ -42,6 +44,7 @@ import io.sagaledger.replica.ownership.Ownership;
 import io.sagaledger.replica.ownership.UploadDelegation;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.reconciliation.ReconciliationDriver;
+import io.sagaledger.replica.result.DisclosureGate;
 import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
@@ -73,6 +76,7 @@ final class ShardReplica implements ReplicaView {
     private final ApplyObserver observer = new Observer();
     private final ResultResolver results;
     private final OutcomeWaiters waiters;
+    private final DisclosureGate gate;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
     private final LogTimeQueue timedReads;
@@ -118,11 +122,20 @@ final class ShardReplica implements ReplicaView {
         this.installations = installations;
         Sharding sharding = context.getTopology().sharding();
         machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
-        waiters = new OutcomeWaiters(context, replies);
+        var channelPorts = new ChannelPorts(
+                this,
+                this::getChannels,
+                () -> state.getPosition().term(),
+                () -> getMachine().getFeatureLevel());
+        sender = channels.addSender(channelPorts);
+        receiver = channels.addReceiver(channelPorts);
+        gate = new DisclosureGate(context, sender, this::isServing, replies);
+        waiters = new OutcomeWaiters(context, replies, gate);
         results = new ResultResolver(
                 store,
                 waiters,
                 replies,
+                gate,
                 () -> state.getChannels().getSuspensions().captureGenerations(shard));
         reads = new ReadBarrierQueue(context, shard, this::getMachine, replies);
         writes = new WriteForwarder(context, this, this::getMachine, results, reads, replies, this::admitWrite);
@@ -142,15 +155,10 @@ final class ShardReplica implements ReplicaView {
                 new ChannelInspector(this, this::getState, router, results, this::addChannelControl));
         reconciliation =
                 new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
-        var channelPorts = new ChannelPorts(
-                this,
-                this::getChannels,
-                () -> state.getPosition().term(),
-                () -> getMachine().getFeatureLevel());
-        sender = channels.addSender(channelPorts);
-        receiver = channels.addReceiver(channelPorts);
         ownership = new Ownership(
-                context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
+                context,
+                new OwnerPorts(this, this::getState, store, sender, receiver, gate, writes::sendRefusal),
+                endpoints);
         capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
         uploads = new UploadDelegation(context, this, ownership, store);
         backupSource = new BackupSource(context, this, this::getState, store, reads, cuts, uploads::isUploader);
@@ -302,7 +310,9 @@ final class ShardReplica implements ReplicaView {
             store.setAppliedTerm(entry.term());
         }
         advanceStoreTime(entry.timeMillis());
+        gate.beginEntry(entry.timeMillis(), store.getNextOffset());
         Objects.requireNonNull(applier).applyEntry(entry);
+        sender.onEntryApplied();
         receiver.onEntryApplied(entry);
         waiters.deliverNotifications();
         ownership.onEntryApplied(entry);
@@ -342,6 +352,7 @@ final class ShardReplica implements ReplicaView {
         timedReads.expireReads(Long.MAX_VALUE);
         cuts.expireCuts(Long.MAX_VALUE);
         waiters.interruptAll();
+        gate.interruptReplies();
     }
 
     void close() {
@@ -423,6 +434,8 @@ final class ShardReplica implements ReplicaView {
                 state,
                 observer);
         sender.onStateReplaced();
+        gate.restoreMessages(getChannels());
+        getMachine().attachDisclosedOffset(gate::getDisclosedOffset);
         publishSettings();
     }
 
@@ -458,6 +471,7 @@ final class ShardReplica implements ReplicaView {
         timedReads.onTick();
         cuts.onTick();
         sender.onTick();
+        gate.onTick();
         if (releasedStatus == null) {
             capacity.onTick();
         }
@@ -477,10 +491,14 @@ final class ShardReplica implements ReplicaView {
         cuts.expireCuts(context.getNowNanos());
         backupSource.expireRegistration();
         waiters.expireWaiters();
+        gate.expireReplies();
     }
 
     /** Passes the batched work to consensus, and returns when to call again. */
     long flushOutput() {
+        if (sender.pollNewPosition()) {
+            gate.sendCommittedOutputs();
+        }
         reads.flushReads();
         writes.admitWaitingWrites();
         return ownership.flushDecisions();
@@ -489,7 +507,12 @@ final class ShardReplica implements ReplicaView {
     private void handleEffect(Effect effect) {
         switch (effect) {
             case Effect.StateChange change -> waiters.onStateChange(change);
-            case Effect.SendMessage(int destination, ByteWriter message) -> sender.sendMessage(destination, message);
+            case Effect.SendMessage(int destination, ByteWriter message, MachineMessage decoded) -> {
+                long sequence = sender.sendMessage(destination, message);
+                if (decoded instanceof IrrevocableMessage irrevocable) {
+                    gate.addMessage(destination, sequence, irrevocable);
+                }
+            }
             case Effect.CallEndpoint(var call) -> ownership.addEndpointCall(call);
             case Effect.NotifyWaiter notification -> waiters.addNotification(notification);
         }

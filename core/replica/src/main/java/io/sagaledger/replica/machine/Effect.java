@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 
 /** An output of a {@link ReplicatedStateMachine}. The consumer does not call back into the machine. */
 public sealed interface Effect {
-    /** A message for the exactly-once FIFO channel to another shard. {@code message} is valid until the consumer returns. */
-    record SendMessage(int destinationShard, ByteWriter message) implements Effect {}
+    /** A message for the exactly-once FIFO channel to another shard. {@code message} encodes {@code decoded}, and both are valid until the consumer returns. */
+    record SendMessage(int destinationShard, ByteWriter message, MachineMessage decoded) implements Effect {}
 
     /** A call that the shard's owner must make. {@code call} is valid until the consumer returns, and is lazy because other replicas ignore it. */
     record CallEndpoint(Supplier<? extends EndpointCall> call) implements Effect {}

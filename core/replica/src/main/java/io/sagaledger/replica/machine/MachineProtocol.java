@@ -34,6 +34,8 @@ public interface MachineProtocol {
     /** Consumes exactly what {@link MachineStatistics#writeTo} wrote. */
     MachineStatistics readStatistics(ByteReader reader);
 
+    DisclosureRules getDisclosureRules();
+
     MachineResponse createProblem(Refusal refusal);
 
     /** Returns the write with which the owner of {@code shard} sets its capacity. */

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ public interface ReplicatedStateMachine {
 
     /** Precedes the first entry. {@code generations} is a view of replicated state, which changes only between commands. */
     default void attachGenerations(ReconciledGenerations generations) {}
+
+    /**
+     * Precedes the first read. The history before {@code offset} implies no uncommitted {@link IrrevocableMessage}, so a result from there
+     * need not wait. The offset is 0, a record boundary or {@link Long#MAX_VALUE}. It is not replicated.
+     */
+    default void attachDisclosedOffset(LongSupplier offset) {}
 
     /** Starts a log entry. A greater {@code epoch} than before transfers ownership to {@code ownerSite}. */
     void beginEntry(long timeMillis, int ownerSite, long epoch);

@@ -7,6 +7,7 @@ import io.sagaledger.replica.channel.ChannelReceiver;
 import io.sagaledger.replica.channel.ChannelSender;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.result.DisclosureGate;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.function.Supplier;
 
@@ -21,6 +22,7 @@ public record OwnerPorts(
         ShardStore store,
         ChannelSender sender,
         ChannelReceiver receiver,
+        DisclosureGate gate,
         RefusalSender refusals) {
     /** See {@link WriteForwarder#sendRefusal}. */
     @FunctionalInterface

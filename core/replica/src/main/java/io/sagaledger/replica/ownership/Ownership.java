@@ -12,6 +12,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.worker.HostContext;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,9 @@ public final class Ownership {
     private final EndpointScheduler endpoints;
     private final StorageFaultReporter storageFaults;
     private @Nullable Owner owner;
+
+    /** Takes the calls of {@code owner} that the gate has held. */
+    private Consumer<EndpointCall> callSender = _ -> {};
 
     public Ownership(HostContext context, OwnerPorts ports, EndpointScheduler endpoints) {
         this.context = context;
@@ -109,7 +113,10 @@ public final class Ownership {
 
     public void addEndpointCall(Supplier<? extends EndpointCall> call) {
         if (owner != null) {
-            endpoints.addNewCall(owner, call.get());
+            EndpointCall newCall = call.get();
+            if (!ports.gate().tryHoldCall(newCall, callSender)) {
+                endpoints.addNewCall(owner, newCall);
+            }
         }
     }
 
@@ -122,7 +129,13 @@ public final class Ownership {
             owner = new Owner(context, ports, storageFaults, epoch);
             ports.sender().onOwnershipStarted(owner);
             ports.receiver().onOwnershipStarted(owner);
-            endpoints.resumeCalls(owner, ports.getMachine().listEndpointCalls());
+            Owner newOwner = owner;
+            callSender = call -> endpoints.addNewCall(newOwner, call);
+            endpoints.resumeCalls(
+                    owner,
+                    ports.getMachine().listEndpointCalls().stream()
+                            .filter(call -> !ports.gate().tryHoldCall(call, callSender))
+                            .toList());
             LOGGER.info(
                     "Took ownership of shard={} in epoch={}: {}",
                     ports.replica().getShard(),

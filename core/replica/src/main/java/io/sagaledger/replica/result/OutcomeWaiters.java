@@ -1,5 +1,6 @@
 package io.sagaledger.replica.result;
 
+import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.codec.RecordTable;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Delays the reply to a request whose result is {@link ApplyResult.Pending} or {@link ApplyResult.AwaitingState} until a notification resolves it. */
 public final class OutcomeWaiters {
     /** Exceeds the longest timeout that a request may have plus the 30 s within which it then finishes. */
-    private static final long WAIT_TIMEOUT_NANOS = 56_000_000_000L;
+    static final long WAIT_TIMEOUT_NANOS = 56_000_000_000L;
 
     private static final int ALL_STATES = -1;
 
@@ -33,7 +34,7 @@ public final class OutcomeWaiters {
 
     private static final Reply READ_TIMED_OUT =
             Reply.createRefusal(Refusal.Kind.OUTCOME_UNKNOWN, "The read has no result yet. Repeat it to keep waiting.");
-    private static final Reply WRITE_TIMED_OUT = Reply.createRefusal(
+    static final Reply WRITE_TIMED_OUT = Reply.createRefusal(
             Refusal.Kind.OUTCOME_UNKNOWN,
             "The request is committed but has no outcome yet. Repeat it to keep waiting.");
 
@@ -54,6 +55,12 @@ public final class OutcomeWaiters {
 
     private final HostContext context;
     private final ReplyDispatcher replies;
+    private final DisclosureGate gate;
+
+    /** The rows that wait for the end of their entry, because a sink may call back into the state machine. */
+    private final RecordQueue queuedRows = new RecordQueue();
+
+    private final ResponseRow workingRow = new ResponseRow();
 
     /** By key, the first request that awaits a state. Any further one is in {@link #waitersByKey}. */
     private final RecordTable stateWaiters = new RecordTable(STATE.getColumnCount(), 0);
@@ -62,7 +69,8 @@ public final class OutcomeWaiters {
 
     private List<Notification> notifications = new ArrayList<>();
 
-    public OutcomeWaiters(HostContext context, ReplyDispatcher replies) {
+    public OutcomeWaiters(HostContext context, ReplyDispatcher replies, DisclosureGate gate) {
+        this.gate = gate;
         this.replies = replies;
         this.context = context;
     }
@@ -73,7 +81,7 @@ public final class OutcomeWaiters {
                     new ApplyResult.Pending(awaiting.waitKey(), change -> change),
                     awaiting.stateMask(),
                     isWrite,
-                    replies.createCallback(sink, callId));
+                    gate.guardCallback(null, isWrite, replies.createCallback(sink, callId)));
             return;
         }
         int slot = stateWaiters.addId(awaiting.waitKey());
@@ -113,7 +121,11 @@ public final class OutcomeWaiters {
         int stateBit = 1 << change.getStateCode();
         int slot = stateWaiters.findSlot(waitKey);
         if (slot != RecordTable.NO_SLOT && (stateWaiters.get(slot, STATE_MASK) & stateBit) != 0) {
-            replies.queueRow(stateWaiters.getInt(slot, SINK), stateWaiters.get(slot, CALL_ID), change);
+            change.writeResponse(workingRow);
+            queuedRows.addValue(stateWaiters.get(slot, IS_WRITE));
+            queuedRows.addValue(stateWaiters.get(slot, SINK));
+            queuedRows.addValue(stateWaiters.get(slot, CALL_ID));
+            queuedRows.addRecord(workingRow);
             stateWaiters.removeSlot(slot);
         }
         if (waitersByKey.containsKey(waitKey)) {
@@ -125,7 +137,13 @@ public final class OutcomeWaiters {
     }
 
     public void deliverNotifications() {
-        replies.sendQueuedRows();
+        while (!queuedRows.isEmpty()) {
+            boolean isWrite = queuedRows.removeValue() != 0;
+            int sink = (int) queuedRows.removeValue();
+            long callId = queuedRows.removeValue();
+            queuedRows.removeRecord(workingRow);
+            gate.sendRow(workingRow, isWrite, sink, callId);
+        }
         if (notifications.isEmpty()) {
             return;
         }

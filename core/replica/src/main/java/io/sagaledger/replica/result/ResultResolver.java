@@ -3,6 +3,7 @@ package io.sagaledger.replica.result;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReconciledGenerations;
@@ -14,11 +15,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Turns the state machine's results into replies, reading the history or waiting for a notification where they need it. */
+/** Turns the state machine's results into replies, reading the history or waiting for a notification where they need it. Each reply passes the {@link DisclosureGate}. */
 public final class ResultResolver {
     private final ShardStore store;
     private final OutcomeWaiters waiters;
     private final ReplyDispatcher replies;
+    private final DisclosureGate gate;
     private final Supplier<ReconciledGenerations> generations;
     private final IdMap<Consumer<Reply>> openReads = new IdMap<>();
     private final BulkReadQueue bulkReads = new BulkReadQueue();
@@ -28,8 +30,10 @@ public final class ResultResolver {
             ShardStore store,
             OutcomeWaiters waiters,
             ReplyDispatcher replies,
+            DisclosureGate gate,
             Supplier<ReconciledGenerations> generations) {
         this.replies = replies;
+        this.gate = gate;
         this.generations = generations;
         this.store = store;
         this.waiters = waiters;
@@ -43,21 +47,25 @@ public final class ResultResolver {
     /** Replies to an address of the {@link ReplyDispatcher} with a result that {@link #yieldsRow}. */
     public void resolveRow(ApplyResult result, boolean isWrite, int sink, long callId) {
         if (result instanceof ApplyResult.ReadyRow ready) {
-            replies.sendRow(sink, callId, ready.response());
+            gate.sendRow(ready.response(), isWrite, sink, callId);
         } else {
             waiters.addStateWaiter((ApplyResult.AwaitingState) result, isWrite, sink, callId);
         }
     }
 
-    public void resolveReadResult(int participantId, ApplyResult result, int sink, long callId) {
+    public void resolveReadResult(int participantId, MachineRequest read, ApplyResult result, int sink, long callId) {
         if (yieldsRow(result)) {
             resolveRow(result, false, sink, callId);
         } else {
-            resolveReadResult(participantId, result, replies.createCallback(sink, callId));
+            resolveRead(participantId, result, gate.guardCallback(read, false, replies.createCallback(sink, callId)));
         }
     }
 
     public void resolveReadResult(int participantId, ApplyResult result, Consumer<Reply> callback) {
+        resolveRead(participantId, result, gate.guardCallback(null, false, callback));
+    }
+
+    private void resolveRead(int participantId, ApplyResult result, Consumer<Reply> callback) {
         resolveResult(participantId, result, false, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
     }
 
@@ -67,7 +75,7 @@ public final class ResultResolver {
             ApplyResult result,
             Consumer<Reply> callback,
             Consumer<ApplyResult.Resubmit> onResubmit) {
-        resolveResult(participantId, result, true, callback, onResubmit);
+        resolveResult(participantId, result, true, gate.guardCallback(null, true, callback), onResubmit);
     }
 
     private void resolveResult(
@@ -102,7 +110,7 @@ public final class ResultResolver {
                 bulk.participantId(),
                 () -> finishRead(
                         readId,
-                        () -> resolveReadResult(bulk.participantId(), bulk.read(), reply -> {
+                        () -> resolveRead(bulk.participantId(), bulk.read(), reply -> {
                             bulkReads.onReadEnded(bulk.participantId());
                             callback.accept(reply);
                         })));

@@ -1,7 +1,5 @@
 package io.sagaledger.replica.routing;
 
-import io.sagaledger.codec.RecordQueue;
-import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.worker.IdMap;
@@ -17,8 +15,6 @@ public final class ReplyDispatcher {
 
     private final List<ReplySink> sinks = new ArrayList<>();
     private final IdMap<Consumer<Reply>> callbacks = new IdMap<>();
-    private final RecordQueue queuedRows = new RecordQueue();
-    private final ResponseRow workingRow = new ResponseRow();
     private long lastCallbackId;
 
     public ReplyDispatcher(MachineProtocol protocol) {
@@ -54,23 +50,6 @@ public final class ReplyDispatcher {
 
     public void sendRow(int sink, long callId, ResponseRow response) {
         sinks.get(sink).sendRow(callId, response);
-    }
-
-    /** Holds the response of {@code change} until {@link #sendQueuedRows}, because a sink may call back into the state machine. */
-    public void queueRow(int sink, long callId, Effect.StateChange change) {
-        change.writeResponse(workingRow);
-        queuedRows.addValue(sink);
-        queuedRows.addValue(callId);
-        queuedRows.addRecord(workingRow);
-    }
-
-    public void sendQueuedRows() {
-        while (!queuedRows.isEmpty()) {
-            int sink = (int) queuedRows.removeValue();
-            long callId = queuedRows.removeValue();
-            queuedRows.removeRecord(workingRow);
-            sendRow(sink, callId, workingRow);
-        }
     }
 
     public void sendReply(int sink, long callId, Reply reply) {

@@ -10,9 +10,7 @@ import io.sagaledger.replica.TestRequest;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
-import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
-import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
@@ -75,8 +73,7 @@ class WriteForwarderTest {
                 context,
                 replica,
                 () -> machine,
-                new ResultResolver(
-                        Stubs.createStore(_ -> {}), new OutcomeWaiters(context, dispatcher), dispatcher, () -> _ -> 0),
+                Stubs.createResolver(context, dispatcher),
                 new ReadBarrierQueue(context, 0, () -> machine, dispatcher),
                 dispatcher,
                 (_, _, _, _) -> {});

@@ -123,6 +123,24 @@ class ChannelExchangeTest {
         assertThat(sender.getCommittedSequence(2)).isZero();
     }
 
+    @Test
+    void awaitsTheMessagesThatAResumptionRepeatsInPlaceOfThoseThatItDiscards() {
+        ChannelCluster.Replica source = cluster.getReplica(0, 0);
+        long discarded = cluster.sendMessage(0, 2);
+
+        source.channels.getOutboxes().trimThrough(2, discarded + ChannelPosition.SEQUENCE_JUMP);
+        source.sender.onChannelResumed(2);
+        assertThat(source.sender.isCommitted(2, discarded)).isFalse();
+        cluster.sendMessage(0, 2);
+        source.sender.onEntryApplied();
+        long repeated = source.channels.getOutboxes().getLastSequence(2);
+        cluster.sendMessage(0, 2);
+
+        assertThat(source.sender.isCommitted(2, discarded)).isFalse();
+        source.sender.onPosition(2, repeated, 0);
+        assertThat(source.sender.isCommitted(2, discarded)).isTrue();
+    }
+
     private LongStream streamCommittedSequences(int destination) {
         return IntStream.range(0, NodeIds.SITE_COUNT)
                 .mapToLong(site -> cluster.getReplica(0, site).sender.getCommittedSequence(destination));

@@ -36,6 +36,7 @@ class SnapshotInstallationTest {
         ShardStore store = Stubs.createStub(ShardStore.class, (method, arguments) -> switch (method) {
             case "installSnapshot" -> restorers.add((ShardStore.Restorer<?>) arguments[2]);
             case "isCheckpointDamaged", "isBacklogged" -> false;
+            case "getNextOffset" -> 1L;
             case "getArchiveAccess" -> Stubs.createStore(_ -> {}).getArchiveAccess();
             default -> null;
         });

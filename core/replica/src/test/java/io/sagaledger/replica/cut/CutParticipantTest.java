@@ -10,8 +10,6 @@ import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.result.OutcomeWaiters;
-import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
@@ -36,8 +34,7 @@ class CutParticipantTest {
             context,
             Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("isOwner") ? true : null),
             () -> state,
-            new ResultResolver(
-                    Stubs.createStore(_ -> {}), new OutcomeWaiters(context, dispatcher), dispatcher, () -> _ -> 0),
+            Stubs.createResolver(context, dispatcher),
             _ -> {});
     private final List<Reply> replies = new ArrayList<>();
 

@@ -77,6 +77,6 @@ class ReconciliationGuardTest {
                 new LogPosition(1, epoch, 0),
                 channels,
                 Stubs.createStub(ReplicatedStateMachine.class, (_, _) -> reconciler));
-        return new ReconciliationGuard(new OwnerPorts(null, () -> state, null, null, null, null), epoch);
+        return new ReconciliationGuard(new OwnerPorts(null, () -> state, null, null, null, null, null), epoch);
     }
 }

@@ -23,9 +23,10 @@ class ResultResolverTest {
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
     private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
-    private final OutcomeWaiters waiters = new OutcomeWaiters(context, dispatcher);
+    private final DisclosureGate gate = new DisclosureGate(context, (_, _) -> true, () -> true, dispatcher);
+    private final OutcomeWaiters waiters = new OutcomeWaiters(context, dispatcher, gate);
     private final ResultResolver results =
-            new ResultResolver(Stubs.createStore(_ -> {}), waiters, dispatcher, () -> _ -> 0);
+            new ResultResolver(Stubs.createStore(_ -> {}), waiters, dispatcher, gate, () -> _ -> 0);
     private final List<Reply> replies = new ArrayList<>();
 
     @Test
@@ -92,7 +93,7 @@ class ResultResolverTest {
         results.resolveWriteResult(1, new ApplyResult.AwaitingState(WAIT_KEY, 1 << 2 | 1 << 3), replies::add, _ -> {});
         results.resolveReadResult(1, awaitValue(4), replies::add);
 
-        List.of(1, 2, 3, 4).forEach(state -> waiters.onStateChange(new StateChange(state)));
+        List.of(1, 2, 3, 4).forEach(state -> waiters.onStateChange(new StateChange(WAIT_KEY, state)));
         assertThat(replies).isEmpty();
         waiters.deliverNotifications();
 
@@ -116,10 +117,10 @@ class ResultResolverTest {
         assertThat(replies).hasSize(2).last().isEqualTo(Reply.Failed.INTERRUPTED);
     }
 
-    private record StateChange(int state) implements Effect.StateChange {
+    record StateChange(long waitKey, int state) implements Effect.StateChange {
         @Override
         public long getWaitKey() {
-            return WAIT_KEY;
+            return waitKey;
         }
 
         @Override

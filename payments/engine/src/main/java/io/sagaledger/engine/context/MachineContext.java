@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
@@ -33,6 +34,7 @@ public final class MachineContext {
     private final Credit workingCredit = Credit.createWorkingCopy();
 
     private ReconciledGenerations generations = _ -> 0;
+    private LongSupplier disclosedOffset = () -> Long.MAX_VALUE;
     private Stamp stamp = new Stamp(0, 0, 0);
     private long fencedDecisionCount;
     private int featureLevel = 1;
@@ -58,6 +60,15 @@ public final class MachineContext {
     /** See {@link ReconciledGenerations#getGeneration}. */
     public long getGeneration(int shard) {
         return generations.getGeneration(shard);
+    }
+
+    public void setDisclosedOffset(LongSupplier disclosedOffset) {
+        this.disclosedOffset = disclosedOffset;
+    }
+
+    /** Returns an offset before which the history has no settlement whose credit may be uncommitted. Only reads may depend on it. */
+    public long getDisclosedOffset() {
+        return disclosedOffset.getAsLong();
     }
 
     public void emitEffect(Effect effect) {
@@ -160,7 +171,7 @@ public final class MachineContext {
         messageBuffer.clear();
         MessageCodec.writeMessage(message, messageBuffer);
         stateHash.add(destinationShard, messageBuffer);
-        effects.accept(new Effect.SendMessage(destinationShard, messageBuffer));
+        effects.accept(new Effect.SendMessage(destinationShard, messageBuffer, message));
     }
 
     /** Sends {@code message} from the control shard to every account shard. */

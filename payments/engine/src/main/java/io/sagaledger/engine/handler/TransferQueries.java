@@ -110,12 +110,14 @@ final class TransferQueries {
     }
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
-        return EventQuery.readPage(request, caller.principal(), getPublishedOffset(), state.sagas::findById);
+        return EventQuery.readPage(request, caller.principal(), getPublishedOffset(request), state.sagas::findById);
     }
 
-    /** Returns the history offset up to which this replica reveals events, to every stream and for every position query. */
-    private long getPublishedOffset() {
-        return history.getNextOffset();
+    /** A page ends before the first settlement for which it would have to wait. A query for a position reveals no event, and sees the whole history. */
+    private long getPublishedOffset(ListEvents request) {
+        return request.limit() == 0 || request.offset() == ListEvents.END_OF_HISTORY
+                ? history.getNextOffset()
+                : Math.min(history.getNextOffset(), state.context.getDisclosedOffset());
     }
 
     ApplyResult listHolds(Caller caller, ListHolds request) {

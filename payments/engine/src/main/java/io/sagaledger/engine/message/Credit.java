@@ -3,9 +3,10 @@ package io.sagaledger.engine.message;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.IrrevocableMessage;
 
 /** The irrevocable credit of a transfer that the sending shard has settled. It gets no reply. */
-public record Credit(Row row) implements Message.WithRow {
+public record Credit(Row row) implements Message.WithRow, IrrevocableMessage {
     static final RowLayout LAYOUT = new RowLayout();
 
     private static final int SEQUENCE = LAYOUT.addColumn();
@@ -44,6 +45,16 @@ public record Credit(Row row) implements Message.WithRow {
 
     public TransferId getId(int sourceShard) {
         return new TransferId(sourceShard, row.get(SEQUENCE), row.get(KEY_HASH));
+    }
+
+    @Override
+    public long getEntityKey() {
+        return getPayer();
+    }
+
+    @Override
+    public long getOperationKey() {
+        return row.get(SEQUENCE);
     }
 
     public long getPayer() {

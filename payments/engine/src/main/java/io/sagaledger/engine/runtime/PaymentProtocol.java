@@ -23,6 +23,7 @@ import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.DisclosureRules;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.KeyHashPredictor;
@@ -108,6 +109,11 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public SagaStatistics readStatistics(ByteReader reader) {
         return SagaStatistics.readFrom(reader);
+    }
+
+    @Override
+    public DisclosureRules getDisclosureRules() {
+        return SettlementDisclosure.INSTANCE;
     }
 
     @Override

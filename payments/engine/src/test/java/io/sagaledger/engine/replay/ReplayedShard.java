@@ -229,7 +229,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
 
     /** Appends to the outboxes as {@code ShardReplica} does. */
     private void handleEffect(Effect effect) {
-        if (effect instanceof Effect.SendMessage(int destination, ByteWriter payload)) {
+        if (effect instanceof Effect.SendMessage(int destination, ByteWriter payload, var _)) {
             ChannelState channels = state.getChannels();
             ByteWriter marker = state.getMachine().getFeatureLevel() == FeatureLevel.LEVEL_1
                     ? null

@@ -1,0 +1,239 @@
+package io.sagaledger.replica.result;
+
+import io.sagaledger.replica.channel.ChannelProgress;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.machine.DisclosureRules;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.IrrevocableMessage;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyDispatcher;
+import io.sagaledger.replica.worker.HostContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each output of a state machine until the {@link IrrevocableMessage}s that it implies are committed by their destinations. Every
+ * response and endpoint call of a replica passes through here.
+ */
+public final class DisclosureGate {
+    /** Exceeds two takeovers of a destination in a row. */
+    private static final long READ_TIMEOUT_NANOS = 5_000_000_000L;
+
+    private static final Reply READ_TIMED_OUT = Reply.createRefusal(
+            Refusal.Kind.NO_QUORUM, "The result depends on a payment to another shard, which cannot commit it.");
+
+    /** An output that is no row, or that needs several destinations. */
+    private abstract class HeldOutput {
+        private final int[] destinations = new int[messages.getSelectedCount()];
+        private final long[] sequences = new long[destinations.length];
+        private int committedCount;
+
+        /** Takes the selection of {@code messages}. */
+        HeldOutput() {
+            for (int index = 0; index < destinations.length; index++) {
+                destinations[index] = messages.peekSelectedDestination();
+                sequences[index] = messages.removeSelectedSequence();
+            }
+        }
+
+        boolean checkCommitted() {
+            while (committedCount < destinations.length
+                    && progress.isCommitted(destinations[committedCount], sequences[committedCount])) {
+                committedCount++;
+            }
+            return committedCount == destinations.length;
+        }
+
+        abstract void sendOutput();
+    }
+
+    private final class HeldReply extends HeldOutput {
+        final Reply reply;
+        final boolean isWrite;
+        final Consumer<Reply> callback;
+        final long deadlineNanos;
+
+        HeldReply(Reply reply, boolean isWrite, Consumer<Reply> callback) {
+            this.reply = reply;
+            this.isWrite = isWrite;
+            this.callback = callback;
+            deadlineNanos = computeDeadlineNanos(isWrite);
+        }
+
+        @Override
+        void sendOutput() {
+            callback.accept(reply);
+        }
+    }
+
+    private final class HeldCall extends HeldOutput {
+        final EndpointCall call;
+        final Consumer<EndpointCall> sender;
+
+        HeldCall(EndpointCall call, Consumer<EndpointCall> sender) {
+            this.call = call;
+            this.sender = sender;
+        }
+
+        @Override
+        void sendOutput() {
+            sender.accept(call);
+        }
+    }
+
+    private final HostContext context;
+    private final DisclosureRules rules;
+    private final ChannelProgress progress;
+    private final BooleanSupplier isServing;
+    private final ReplyDispatcher replies;
+    private final IrrevocableMessageIndex messages;
+    private final HeldRows heldRows;
+    private final List<HeldOutput> heldOutputs = new ArrayList<>();
+
+    private long entryTimeMillis;
+    private long entryHistoryOffset;
+
+    public DisclosureGate(
+            HostContext context, ChannelProgress progress, BooleanSupplier isServing, ReplyDispatcher replies) {
+        this.context = context;
+        this.progress = progress;
+        this.isServing = isServing;
+        this.replies = replies;
+        rules = context.getProtocol().getDisclosureRules();
+        messages = new IrrevocableMessageIndex(context.getTopology().sharding().getGroupCount(), progress);
+        heldRows = new HeldRows(progress, replies);
+    }
+
+    /** Indexes the outboxes of a restored state. Their messages count as older than its whole history. */
+    public void restoreMessages(ChannelState channels) {
+        messages.clear();
+        heldOutputs.removeIf(HeldCall.class::isInstance);
+        for (int shard = 0; shard < context.getTopology().sharding().getGroupCount(); shard++) {
+            int destination = shard;
+            channels.forEachPayload(destination, (sequence, payload) -> {
+                if (context.getProtocol().getMessageFormat().readBody(payload.readByte(), payload)
+                        instanceof IrrevocableMessage message) {
+                    messages.addMessage(destination, sequence, message, 0, 0);
+                }
+            });
+        }
+    }
+
+    /** Precedes a log entry, whose history records start at {@code historyOffset}. */
+    public void beginEntry(long timeMillis, long historyOffset) {
+        entryTimeMillis = Math.max(entryTimeMillis, timeMillis);
+        entryHistoryOffset = historyOffset;
+    }
+
+    /** Precedes every output that implies {@code message}. */
+    public void addMessage(int destination, long sequence, IrrevocableMessage message) {
+        messages.addMessage(destination, sequence, message, entryTimeMillis, entryHistoryOffset);
+    }
+
+    /** Returns an offset before which the history implies no uncommitted message. It is 0, a record boundary or {@link Long#MAX_VALUE}. */
+    public long getDisclosedOffset() {
+        return messages.findFirstOffset();
+    }
+
+    /** Replies to an address of the {@link ReplyDispatcher}, now or later. */
+    void sendRow(ResponseRow row, boolean isWrite, int sink, long callId) {
+        if (!messages.isEmpty()) {
+            rules.addImpliedMessages(row, messages);
+        }
+        if (messages.getSelectedCount() == 0) {
+            replies.sendRow(sink, callId, row);
+        } else if (messages.getSelectedCount() == 1 && isServing.getAsBoolean()) {
+            int destination = messages.peekSelectedDestination();
+            long sequence = messages.removeSelectedSequence();
+            heldRows.addRow(destination, sequence, row, isWrite, sink, callId, computeDeadlineNanos(isWrite));
+        } else {
+            holdReply(
+                    new Reply.Executed(context.getProtocol().decodeResponse(row)),
+                    isWrite,
+                    replies.createCallback(sink, callId));
+        }
+    }
+
+    /** Returns a callback that passes its reply to {@code callback}, now or later. See {@link DisclosureRules} for {@code read}. */
+    Consumer<Reply> guardCallback(@Nullable MachineRequest read, boolean isWrite, Consumer<Reply> callback) {
+        return reply -> {
+            if (!messages.isEmpty() && reply instanceof Reply.Executed(MachineResponse response)) {
+                rules.addImpliedMessages(read, response, messages);
+            }
+            if (messages.getSelectedCount() == 0) {
+                callback.accept(reply);
+            } else {
+                holdReply(reply, isWrite, callback);
+            }
+        };
+    }
+
+    private void holdReply(Reply reply, boolean isWrite, Consumer<Reply> callback) {
+        var held = new HeldReply(reply, isWrite, callback);
+        if (isServing.getAsBoolean()) {
+            heldOutputs.add(held);
+        } else {
+            // A replica that is cut off may never learn of the commit, so the router must try another.
+            callback.accept(new Reply.Failed(isWrite));
+        }
+    }
+
+    /** Returns false if {@code call} may be made now, and otherwise passes it to {@code sender} later. It has no timeout. */
+    public boolean tryHoldCall(EndpointCall call, Consumer<EndpointCall> sender) {
+        if (!messages.isEmpty()) {
+            rules.addImpliedMessages(call, messages);
+        }
+        return messages.getSelectedCount() > 0 && heldOutputs.add(new HeldCall(call, sender));
+    }
+
+    private long computeDeadlineNanos(boolean isWrite) {
+        return context.getNowNanos() + (isWrite ? OutcomeWaiters.WAIT_TIMEOUT_NANOS : READ_TIMEOUT_NANOS);
+    }
+
+    /** Sends the outputs whose messages have been committed. Must not be called during an entry. */
+    public void sendCommittedOutputs() {
+        heldRows.sendCommittedRows();
+        int keptCount = 0;
+        // A callback may add an output.
+        for (int index = 0; index < heldOutputs.size(); index++) {
+            HeldOutput output = heldOutputs.get(index);
+            if (output.checkCommitted()) {
+                output.sendOutput();
+            } else {
+                heldOutputs.set(keptCount++, output);
+            }
+        }
+        while (heldOutputs.size() > keptCount) {
+            heldOutputs.removeLast();
+        }
+    }
+
+    public void onTick() {
+        messages.trimRecords();
+        sendCommittedOutputs();
+    }
+
+    public void expireReplies() {
+        failReplies(context.getNowNanos(), isWrite -> isWrite ? OutcomeWaiters.WRITE_TIMED_OUT : READ_TIMED_OUT);
+    }
+
+    public void interruptReplies() {
+        failReplies(Long.MAX_VALUE, Reply.Failed::new);
+    }
+
+    private void failReplies(long maxDeadlineNanos, Function<Boolean, Reply> replyFactory) {
+        heldRows.failRows(maxDeadlineNanos, replyFactory);
+        List<HeldReply> failed = new ArrayList<>();
+        heldOutputs.removeIf(output ->
+                output instanceof HeldReply held && held.deadlineNanos <= maxDeadlineNanos && failed.add(held));
+        failed.forEach(held -> held.callback.accept(replyFactory.apply(held.isWrite)));
+    }
+}
