@@ -6,6 +6,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedGateway;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.fault.ArchiveOutages;
 import io.sagaledger.simulator.fault.FaultInjector;
@@ -18,6 +19,7 @@ import io.sagaledger.simulator.runtime.Randoms;
 import io.sagaledger.simulator.runtime.Scheduler;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
+import io.sagaledger.simulator.workload.ClosureProbe;
 import io.sagaledger.simulator.workload.LivenessProbe;
 import io.sagaledger.simulator.workload.RandomWorkload;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class Simulation {
     private final RecordingClient client;
     private final RandomWorkload workload;
     private final LivenessProbe probe;
+    private final ClosureProbe closures;
     private final HistoryChecker historyChecker;
     private final RollingUpgrade upgrade;
     private final boolean upgrades;
@@ -62,9 +65,11 @@ public final class Simulation {
                 traceOutput);
         scheduler = cluster.getScheduler();
         trace = cluster.getTrace();
-        client = new RecordingClient(cluster);
+        var gateway = new SimulatedGateway(random.split());
+        client = new RecordingClient(cluster, gateway);
         workload = new RandomWorkload(cluster, client, random.split());
         probe = new LivenessProbe(cluster.getTopology().sharding(), client);
+        closures = new ClosureProbe(cluster, client, gateway, probe, random.split());
         historyChecker = new HistoryChecker(cluster, client);
         archiveRandom = new SplittableRandom(Long.reverse(seed));
         upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
@@ -105,6 +110,7 @@ public final class Simulation {
             ArchiveOutages.enableArchive(cluster, client);
         }
         probe.createAccounts(cluster.getNodes().getFirst());
+        closures.createAccounts();
         workload.startClients();
         boolean productive = scheduler.runUntil(
                 () -> workload.getCompletedCount() >= MIN_COMPLETED_TRANSFERS, SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
@@ -164,6 +170,7 @@ public final class Simulation {
         workload.setRunning(true);
         cluster.awaitServing();
         checkLiveness(cluster.getNodes());
+        closures.checkClosures();
         trace.recordEvent(TraceEvent.PHASE_STARTED, "history check");
         historyChecker.checkHistory();
         if (upgrades) {
@@ -175,9 +182,13 @@ public final class Simulation {
     private void runForcedRecoveryPhase() {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "forced recovery");
         workload.setRunning(true);
+        closures.scheduleChanges();
         new ForcedRecoveryPhase(cluster, random.split()).loseEntries();
         cluster.awaitServing();
         checkLiveness(cluster.getNodes());
+        historyChecker.awaitFinalState(cluster.getNodes().getFirst());
+        closures.checkClosures();
+        closures.checkLostAccounts();
         historyChecker.checkLosses();
     }
 

@@ -51,6 +51,7 @@ public final class ApprovalEndpoint {
     private final Set<SubmitVerdict> answers = new HashSet<>();
     private final Set<Notice> notices = new HashSet<>();
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
+    private final List<Consumer<ApprovalTask>> creditListeners = new ArrayList<>();
     private double failureProbability;
     private Predicate<SimulatedNode> reachableNodes = _ -> true;
     private Predicate<ApprovalBatch.Line> refusedLines = _ -> false;
@@ -69,6 +70,11 @@ public final class ApprovalEndpoint {
 
     public void setPolicy(Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy) {
         this.policy = policy;
+    }
+
+    /** {@code listener} gets each notice of a completed payment as it arrives. */
+    public void addCreditListener(Consumer<ApprovalTask> listener) {
+        creditListeners.add(listener);
     }
 
     /** Sets the fraction of posts of which the request or the response is lost, and of writes at which a stream fails. */
@@ -190,6 +196,9 @@ public final class ApprovalEndpoint {
         if (task.isNotice()) {
             trace.recordEvent(TraceEvent.OUTCOME_NOTIFIED, line);
             notices.add(new Notice(task.id(), task.role()));
+            if (task.type() == ApprovalTask.Type.CREDIT_NOTICE) {
+                creditListeners.forEach(listener -> listener.accept(task));
+            }
             return null;
         }
         ApprovalBatch.Verdict verdict = policy.apply(line);

@@ -90,6 +90,12 @@ public final class SimulatedCluster {
         return context.topology();
     }
 
+    /** Returns roughly how long a write takes until it has committed. */
+    public long getCommitNanos() {
+        ClusterConfig.Delays delays = context.config().delays();
+        return 2 * delays.maxSiteNanos() + delays.batchNanos() + delays.diskNanos() + delays.queueNanos();
+    }
+
     public SimulatedNetwork getNetwork() {
         return context.network();
     }

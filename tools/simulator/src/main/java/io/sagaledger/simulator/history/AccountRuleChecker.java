@@ -46,10 +46,18 @@ final class AccountRuleChecker {
             checkParticipantUpdate(operation, update);
         }
         if (operation.isConfirmedRead() || operation.isWrite()) {
+            operation.listAccounts().forEach(account -> checkShownStatus(operation, account));
             operation.listTransfers().stream()
                     .filter(transfer -> transfer.state() == TransferState.APPROVING)
                     .forEach(transfer -> checkSurvivedNoFreeze(operation, transfer));
         }
+    }
+
+    /** A closure that was refused or still waits must not show. */
+    private void checkShownStatus(Operation operation, Response.Account account) {
+        List<AccountStatus> statuses = listStatuses(account.id(), operation.getStartTime(), operation.getEndTime());
+        Invariant.SETTINGS_ENFORCED.checkCondition(
+                statuses.contains(account.status()), "%s has none of the statuses %s", operation, statuses);
     }
 
     private void checkPayerStatus(Response.Transfer transfer) {
@@ -190,7 +198,7 @@ final class AccountRuleChecker {
                 startedBeforeTime);
     }
 
-    private List<AccountStatus> listStatuses(long account, long startTime, long endTime) {
+    List<AccountStatus> listStatuses(long account, long startTime, long endTime) {
         return listEffectiveValues(
                 startTime,
                 endTime,

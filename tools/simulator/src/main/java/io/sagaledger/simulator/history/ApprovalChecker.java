@@ -18,8 +18,10 @@ final class ApprovalChecker {
     private final ApprovalEndpoint endpoint;
     private final FinalLedger ledger;
     private final WriteIndex writes;
+    private final ParticipantChecker participants;
 
-    ApprovalChecker(SimulatedCluster cluster, FinalLedger ledger, WriteIndex writes) {
+    ApprovalChecker(SimulatedCluster cluster, FinalLedger ledger, WriteIndex writes, ParticipantChecker participants) {
+        this.participants = participants;
         this.cluster = cluster;
         this.endpoint = cluster.getApprovalEndpoint();
         this.ledger = ledger;
@@ -75,6 +77,10 @@ final class ApprovalChecker {
     }
 
     private void checkNotice(Response.Transfer transfer, ApprovalRole role) {
+        // The removal of a URL discards its notices.
+        if (role == ApprovalRole.PAYEE && participants.mayHaveRemovedCreditApproval(transfer)) {
+            return;
+        }
         boolean notified = cluster.getScheduler()
                 .runUntil(
                         () -> endpoint.hasReceivedNotice(transfer.id(), role), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);

@@ -96,7 +96,7 @@ public final class HistoryChecker {
         client.executeAll(node, GroupChecker.createOutcomeReads(ledger.transfers()), Response.class);
         readPositions();
         client.awaitAllResponses().forEach(PositionChecker::checkZeroSum);
-        LossChecker.listRepeatedCredits(ledger)
+        LossChecker.listRepeatedCredits(ledger, client.getCompletionMillisById())
                 .forEach(id -> cluster.getTrace().recordEvent(TraceEvent.CREDIT_LOST, id));
         audit.losses()
                 .transfers()
@@ -105,7 +105,7 @@ public final class HistoryChecker {
     }
 
     /** Runs until every request is answered and every saga has ended, and returns the accounts that were created. */
-    private List<Long> awaitFinalState(SimulatedNode node) {
+    public List<Long> awaitFinalState(SimulatedNode node) {
         List<Long> accounts = listAccounts(client.awaitAllResponses());
         // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives, or while
         // a
@@ -131,9 +131,12 @@ public final class HistoryChecker {
                                 .getRequiredPostings()
                                 .isEmpty())
                 .forEach(read -> cluster.getTrace().recordEvent(TraceEvent.GROUP_CROSSED_CUT, read));
-        new ReadOrderChecker(ledger).checkOrder(operations);
-        operations.forEach(new AccessChecker(ledger, observations, writes)::checkAccess);
+        var versions = new Versions(ledger, operations, client.listNotices());
         var settings = new SettingsChecker(changes, writes);
+        var readOrder = new ReadOrderChecker(ledger, versions, writes, settings);
+        operations.forEach(readOrder::checkRead);
+        ledger.getTransfers().forEach(readOrder::checkDecline);
+        operations.forEach(new AccessChecker(ledger, observations, writes)::checkAccess);
         operations.forEach(settings::checkToken);
         ledger.getTransfers().forEach(settings::checkFee);
         var accountRules = new AccountRuleChecker(changes, observations, writes);
@@ -141,6 +144,9 @@ public final class HistoryChecker {
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         var participants = new ParticipantChecker(changes, observations, writes);
         ledger.getTransfers().forEach(participants::checkSuspension);
+        var credits = new CreditChecker(ledger, versions, writes, accountRules, participants);
+        ledger.getTransfers().forEach(credits::checkCredit);
+        credits.checkClosedAccounts(operations);
         new GroupChecker(ledger, writes, participants).checkGroups(operations);
         operations.forEach(participants::checkIdRanges);
         participants.checkAccountLists(
@@ -150,7 +156,7 @@ public final class HistoryChecker {
         operations.forEach(positions::checkPositions);
         positions.checkFinalPositions(readPositions());
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
-        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+        new ApprovalChecker(cluster, ledger, writes, participants).checkApprovals();
     }
 
     private Response.Positions readPositions() {

@@ -3,7 +3,6 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -17,6 +16,7 @@ import java.util.Set;
 /** Checks a ledger that has lost entries: nothing is credited twice, and the audit lists exactly the transfers that lost one side. */
 final class LossChecker {
     private static final int LISTED_PER_SHARD = 2_000;
+    private static final long MAX_LOG_TIME_LEAD_MILLIS = 250;
 
     private record Credit(long keyHash, long payee, long amount) {
         Credit(TransferId id, long payee, long amount) {
@@ -97,18 +97,15 @@ final class LossChecker {
                 differences);
     }
 
-    /** Returns the transfers whose credit was lost and repeated: the payee's entry has another time than the credit step. */
-    static List<TransferId> listRepeatedCredits(FinalLedgerReader.SiteLedger ledger) {
-        Map<TransferId, Long> entryMillisById = new HashMap<>();
-        ledger.entriesByAccount().values().stream()
+    /** Returns the transfers whose credit was lost and repeated: the payee's entry is later than a response that showed their completion. */
+    static List<TransferId> listRepeatedCredits(
+            FinalLedgerReader.SiteLedger ledger, Map<TransferId, Long> completionMillisById) {
+        return ledger.entriesByAccount().values().stream()
                 .flatMap(List::stream)
-                .filter(entry -> entry.type() == AccountEntry.Type.CREDIT)
-                .forEach(entry -> entryMillisById.put(Objects.requireNonNull(entry.transferId()), entry.timeMillis()));
-        return ledger.transfers().stream()
-                .filter(transfer -> transfer.steps().stream()
-                        .anyMatch(step -> step.name() == Step.Name.CREDIT
-                                && step.timeMillis() != entryMillisById.getOrDefault(transfer.id(), step.timeMillis())))
-                .map(Response.Transfer::id)
+                .filter(entry -> entry.type() == AccountEntry.Type.CREDIT
+                        && entry.timeMillis() - MAX_LOG_TIME_LEAD_MILLIS
+                                > completionMillisById.getOrDefault(entry.transferId(), Long.MAX_VALUE))
+                .map(entry -> Objects.requireNonNull(entry.transferId()))
                 .toList();
     }
 }

@@ -60,6 +60,15 @@ public final class Operation {
         };
     }
 
+    List<Response.Account> listAccounts() {
+        return switch (response) {
+            case Response.Account account -> List.of(account);
+            case Response.Accounts cut -> cut.accounts();
+            case Response.AccountPage page -> page.accounts();
+            case null, default -> List.of();
+        };
+    }
+
     /** Returns whether the operation is answered or has lost its connection. */
     public boolean isDone() {
         return response != null || process == null || !process.isAlive();

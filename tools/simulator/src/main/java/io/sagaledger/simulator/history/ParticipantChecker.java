@@ -2,6 +2,7 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ParticipantStatus;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,17 +57,61 @@ record ParticipantChecker(ChangeLog changes, Observations observations, WriteInd
     }
 
     private void checkStatus(Response.Transfer transfer, long account, ParticipantStatus expected) {
-        String name = getAccount(account).participant();
-        List<ParticipantStatus> statuses = changes.listPossibleValues(
-                writes.getStartTime(transfer),
-                observations.findTerminalTime(transfer.id()),
+        Invariant.SETTINGS_ENFORCED.checkCondition(
+                listStatuses(account, writes.getStartTime(transfer), observations.findTerminalTime(transfer.id()))
+                        .contains(expected),
+                "%s needs status=%s of the participant of account=%s",
+                transfer,
+                expected,
+                account);
+    }
+
+    /** Returns each status that the participant of {@code account} may have had between two logical times. */
+    List<ParticipantStatus> listStatuses(long account, long startTime, long endTime) {
+        return listValues(
+                account,
+                startTime,
+                endTime,
                 ParticipantStatus.ACTIVE,
+                put -> put.controls().status());
+    }
+
+    /** Returns whether the participant of {@code account} may have had no credit approval URL between two logical times. */
+    boolean mayOmitCreditApproval(long account, long startTime, long endTime) {
+        return listValues(
+                        account,
+                        startTime,
+                        endTime,
+                        false,
+                        put -> put.creditApprovalUrl().present()
+                                ? put.creditApprovalUrl().value() != null
+                                : null)
+                .contains(false);
+    }
+
+    /** Returns whether the credit approval URL of the payee's participant may have been removed after {@code transfer} started. */
+    boolean mayHaveRemovedCreditApproval(Response.Transfer transfer) {
+        return !changes.listChanges(
+                        change -> change.getRequest() instanceof PutParticipant put
+                                && put.name()
+                                        .equals(getAccount(transfer.payee()).participant())
+                                && put.creditApprovalUrl().equals(new Patch<>(true, null))
+                                && change.getEffectDeadline() > writes.getStartTime(transfer),
+                        Observations.NEVER)
+                .isEmpty();
+    }
+
+    private <T> List<T> listValues(
+            long account, long startTime, long endTime, T initial, Function<PutParticipant, @Nullable T> mapper) {
+        String name = getAccount(account).participant();
+        return changes.listPossibleValues(
+                startTime,
+                endTime,
+                initial,
                 change -> change.getRequest() instanceof PutParticipant put
                                 && put.name().equals(name)
-                        ? put.controls().status()
+                        ? mapper.apply(put)
                         : null);
-        Invariant.SETTINGS_ENFORCED.checkCondition(
-                statuses.contains(expected), "%s needs status=%s of participant=%s", transfer, expected, name);
     }
 
     /** The workloads set each range once, while no creation is in flight. */

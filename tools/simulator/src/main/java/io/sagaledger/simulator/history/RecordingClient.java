@@ -6,17 +6,23 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.NodeProcess;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedGateway;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
 import io.sagaledger.simulator.runtime.Scheduler;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Submits requests to nodes and records every attempt for {@link HistoryChecker}. */
 public final class RecordingClient {
@@ -24,17 +30,30 @@ public final class RecordingClient {
     /** Exceeds the longest timeout of the shard layer. */
     private static final long RESPONSE_TIMEOUT_NANOS = 70 * SECOND;
 
+    /** The notice of a completed payment, with the logical time of its arrival. */
+    record Notice(TransferId transferId, long time) {}
+
     private final SimulatedCluster cluster;
+    private final @Nullable SimulatedGateway gateway;
+    private final List<Notice> notices = new ArrayList<>();
     private final Scheduler scheduler;
     private final Trace trace;
     private final List<Operation> operations = new ArrayList<>();
+    private final Map<TransferId, Long> completionMillisById = new HashMap<>();
     private long logicalTime;
     private long lastUnknownOutcomeNanos;
 
+    /** Submits each request unchanged. */
     public RecordingClient(SimulatedCluster cluster) {
+        this(cluster, null);
+    }
+
+    public RecordingClient(SimulatedCluster cluster, @Nullable SimulatedGateway gateway) {
+        this.gateway = gateway;
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
         trace = cluster.getTrace();
+        cluster.getApprovalEndpoint().addCreditListener(task -> notices.add(new Notice(task.id(), ++logicalTime)));
     }
 
     /** Starts one attempt. {@code onResponse} does not run if the node is down or crashes first. */
@@ -47,19 +66,28 @@ public final class RecordingClient {
             trace.recordEvent(TraceEvent.REQUEST_SUBMITTED, operation);
             long startNanos = scheduler.getNowNanos();
             long initialFailureCount = cluster.getArchive().getFailedRequestCount();
-            process.submitRequest(principal, request, response -> {
+            Consumer<Response> callback = response -> {
                 operation.recordResponse(response, ++logicalTime);
                 if (operation.hasError(ErrorCode.ARCHIVE_UNAVAILABLE)
                         && (cluster.getArchive().getFailedRequestCount() > initialFailureCount
                                 || haveReadsStalledSince(startNanos))) {
                     operation.recordArchiveFault();
                 }
+                operation.listTransfers().stream()
+                        .filter(transfer -> transfer.state() == TransferState.COMPLETED)
+                        .forEach(
+                                transfer -> completionMillisById.putIfAbsent(transfer.id(), scheduler.getWallMillis()));
                 if (operation.hasError(ErrorCode.OUTCOME_UNKNOWN)) {
                     lastUnknownOutcomeNanos = scheduler.getNowNanos();
                 }
                 trace.recordEvent(classifyResponse(operation), operation);
                 scheduler.scheduleTask(0, () -> onResponse.accept(operation));
-            });
+            };
+            if (gateway == null) {
+                process.submitRequest(principal, request, callback);
+            } else {
+                gateway.submitRequest(process, principal, request, callback);
+            }
         }
         return operation;
     }
@@ -68,6 +96,15 @@ public final class RecordingClient {
         return cluster.getNodes().stream()
                 .map(SimulatedNode::findProcess)
                 .anyMatch(process -> process != null && process.getReadThreads().wasSuspendedSince(startNanos));
+    }
+
+    List<Notice> listNotices() {
+        return List.copyOf(notices);
+    }
+
+    /** Returns, by transfer, the true wall time at which a response first showed it completed. */
+    Map<TransferId, Long> getCompletionMillisById() {
+        return completionMillisById;
     }
 
     long getLastUnknownOutcomeNanos() {

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
 /** Checks that each response shows a state that the final ledger passed through. */
@@ -162,19 +163,24 @@ final class ResponseChecker {
 
     private void checkCut(Operation operation, AccountCut cut) {
         Map<Long, Long> creditedAmounts = new HashMap<>();
+        Map<Long, Long> amountsInTransit = new HashMap<>();
         for (Response.Transfer transfer : cut.listInternalTransfers()) {
             boolean held = cut.includesStep(transfer, AccountEntry.Type.HOLD);
             boolean credited = cut.includesStep(transfer, AccountEntry.Type.CREDIT);
             boolean settled = cut.includesStep(transfer, AccountEntry.Type.SETTLE);
             Invariant.P5_CONSERVATION.checkCondition(
-                    (held || !credited) && (credited || !settled),
+                    (held || !credited) && (credited || !settled || isSettledWithoutReply(transfer)),
                     "%s includes a step of %s without the previous step",
                     operation,
                     transfer);
             if (credited && !settled && !GroupChecker.isLeg(transfer)) {
                 creditedAmounts.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
+            } else if (settled && !credited) {
+                amountsInTransit.merge(transfer.payee(), transfer.capturedAmount(), Long::sum);
             }
         }
+        BiFunction<Response.Account, GroupCut.Change, Response.Account> revertChanges = (shown, change) ->
+                revertChange(shown, change.plus(new GroupCut.Change(amountsInTransit.getOrDefault(shown.id(), 0L), 0)));
         ToLongFunction<Response.Account> creditedAmountOf = account -> {
             long minCreditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
             // The read does not show whether a payee outside it has been credited.
@@ -185,13 +191,23 @@ final class ResponseChecker {
         };
         Map<Long, GroupCut.Change> changes = new GroupCut(ledger, cut.getAccounts())
                 .findChanges(operation, (shown, change) -> {
-                    Response.Account account = revertChange(shown, change);
+                    Response.Account account = revertChanges.apply(shown, change);
                     return matchesEntry(account, creditedAmountOf.applyAsLong(account));
                 });
         for (Response.Account shown : cut.getAccounts()) {
-            Response.Account account = revertChange(shown, changes.getOrDefault(shown.id(), GroupCut.Change.NONE));
+            Response.Account account =
+                    revertChanges.apply(shown, changes.getOrDefault(shown.id(), GroupCut.Change.NONE));
             checkAccount(operation, account, creditedAmountOf.applyAsLong(account));
         }
+    }
+
+    /** Returns whether one entry of the payer's shard executed the steps credit and settle, so that the credit can be in transit. */
+    private static boolean isSettledWithoutReply(Response.Transfer transfer) {
+        Step settlement = transfer.steps().getLast();
+        return !GroupChecker.isLeg(transfer)
+                && transfer.steps()
+                        .contains(new Step(
+                                Step.Name.CREDIT, settlement.site(), settlement.epoch(), settlement.timeMillis()));
     }
 
     private static Response.Account revertChange(Response.Account account, GroupCut.Change change) {

@@ -41,22 +41,34 @@ final class SettingsChecker {
     }
 
     void checkFee(Response.Transfer transfer) {
-        if (transfer.kind() != TransferKind.TRANSFER && transfer.kind() != TransferKind.HOLD) {
-            Invariant.SETTINGS_ENFORCED.checkCondition(transfer.fee() == 0, "%s must have no fee", transfer);
-        } else if (transfer.state() == TransferState.COMPLETED) {
-            List<Settings.FeeSchedule> candidates = changes.listPossibleValues(
-                    writes.getStartTime(transfer),
-                    writes.getCreationDeadline(transfer),
-                    new Settings.FeeSchedule(0, 0),
-                    change -> change.getRequest() instanceof PutFee fee
-                                    && fee.currency().equals(transfer.currency())
-                            ? fee.schedule()
-                            : null);
-            boolean possible = candidates.stream()
-                    .anyMatch(schedule -> calculateFee(schedule, transfer.capturedAmount()) == transfer.fee());
+        if (transfer.state() == TransferState.COMPLETED || !isMetered(transfer)) {
+            List<Long> fees = listFees(transfer, transfer.capturedAmount());
             Invariant.SETTINGS_ENFORCED.checkCondition(
-                    possible, "the fee of %s follows from none of %s", transfer, candidates);
+                    fees.contains(transfer.fee()), "the fee of %s is none of %s", transfer, fees);
         }
+    }
+
+    /** Returns the fee for {@code amount} under each schedule with which {@code transfer} may have started. */
+    List<Long> listFees(Response.Transfer transfer, long amount) {
+        if (!isMetered(transfer)) {
+            return List.of(0L);
+        }
+        return changes
+                .listPossibleValues(
+                        writes.getStartTime(transfer),
+                        writes.getCreationDeadline(transfer),
+                        new Settings.FeeSchedule(0, 0),
+                        change -> change.getRequest() instanceof PutFee fee
+                                        && fee.currency().equals(transfer.currency())
+                                ? fee.schedule()
+                                : null)
+                .stream()
+                .map(schedule -> calculateFee(schedule, amount))
+                .toList();
+    }
+
+    private static boolean isMetered(Response.Transfer transfer) {
+        return transfer.kind() == TransferKind.TRANSFER || transfer.kind() == TransferKind.HOLD;
     }
 
     private static long calculateFee(Settings.FeeSchedule schedule, long amount) {

@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
 
 /** Checks that every shard can complete a transfer. It has an account of its own in each shard. */
 public final class LivenessProbe {
+    static final String CURRENCY = "GBP";
+
     private static final long FIRST_ACCOUNT = 2000;
     private static final long OPENING_BALANCE = 1000;
     private static final long TIMEOUT_MILLIS = 10_000;
@@ -40,11 +42,15 @@ public final class LivenessProbe {
                 .orElseThrow();
     }
 
+    List<Long> getAccounts() {
+        return accounts;
+    }
+
     public void createAccounts(SimulatedNode node) {
         client.executeAll(
                 node,
                 accounts.stream()
-                        .map(account -> new CreateAccount(account, "GBP", null, OPENING_BALANCE, Limits.NONE))
+                        .map(account -> new CreateAccount(account, CURRENCY, null, OPENING_BALANCE, Limits.NONE))
                         .toList(),
                 Response.Account.class);
     }

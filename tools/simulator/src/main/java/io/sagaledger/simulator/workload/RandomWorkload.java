@@ -3,7 +3,6 @@ package io.sagaledger.simulator.workload;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
-import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
@@ -47,7 +46,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 
 /** Clients at all sites. They send random requests at a fixed rate, retry, and react to what they are told. */
 public final class RandomWorkload {
@@ -58,9 +56,13 @@ public final class RandomWorkload {
     private static final long DECISION_SPREAD_NANOS = 200 * MILLISECOND;
 
     private static final int CUTS_PER_GROUP = 4;
+    private static final long MIN_RACE_INTERVAL_NANOS = 700 * MILLISECOND;
+    private static final long MAX_RACE_INTERVAL_NANOS = 10 * SECOND;
 
     private final SimulatedCluster cluster;
-    private final RecordingClient client;
+    private final RecordingClient recorder;
+    private final WorkloadClient client;
+    private final SettlementObservers observers;
     private final SplittableRandom random;
     private final WorkloadFixture fixture;
     private final RequestGenerator generator;
@@ -68,12 +70,13 @@ public final class RandomWorkload {
     private final Map<Map.Entry<TransferId, ApprovalRole>, Boolean> lastVerdicts = new HashMap<>();
     private final Set<TransferId> scheduledHolds = new HashSet<>();
     private int completedCount;
-    private boolean running;
 
-    public RandomWorkload(SimulatedCluster cluster, RecordingClient client, SplittableRandom random) {
+    public RandomWorkload(SimulatedCluster cluster, RecordingClient recorder, SplittableRandom random) {
         this.cluster = cluster;
-        this.client = client;
+        this.recorder = recorder;
         this.random = random;
+        client = new WorkloadClient(cluster, recorder, random.split(), this::onResponse);
+        observers = new SettlementObservers(cluster, client, random.split());
         fixture = new WorkloadFixture(random.split());
         generator = new RequestGenerator(
                 random.split(), fixture, cluster.getTopology().sharding().shardCount());
@@ -82,15 +85,23 @@ public final class RandomWorkload {
 
     /** Creates the participants and accounts, and starts the clients. */
     public void startClients() {
-        fixture.createInCluster(client, chooseNode());
+        fixture.createInCluster(recorder, client.chooseNode());
+        var chain = new SpendingChain(recorder, client);
+        chain.createAccounts();
         cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
-        running = true;
-        submitNextRequest();
+        cluster.getApprovalEndpoint()
+                .addCreditListener(notice -> observers.readEffects(notice.id(), notice.payer(), notice.payee()));
+        client.setRunning(true);
+        client.repeatTask(intervalNanos, this::submitNextRequest);
+        client.repeatTask(SECOND, chain::startBurst);
+        client.repeatTask(
+                Randoms.generateLogUniform(random, MIN_RACE_INTERVAL_NANOS, MAX_RACE_INTERVAL_NANOS),
+                new CreditRaces(client, fixture, generator, random.split(), cluster.getCommitNanos())::startRace);
     }
 
     /** Suspends or resumes new requests, retries and decisions. */
     public void setRunning(boolean running) {
-        this.running = running;
+        client.setRunning(running);
     }
 
     /** Returns how many writes were answered with a completed transfer between two accounts. */
@@ -99,14 +110,13 @@ public final class RandomWorkload {
     }
 
     private void submitNextRequest() {
-        cluster.getScheduler().scheduleTask(random.nextLong(2 * intervalNanos), this::submitNextRequest);
-        if (!running) {
-            return;
+        Request request = generator.createRequest();
+        if (request instanceof CreateTransfer transfer
+                && !transfer.hold()
+                && fixture.containsAccount(transfer.payee())
+                && random.nextInt(3) == 0) {
+            observers.observeTransfer(transfer);
         }
-        Request generated = generator.createRequest();
-        Request request = generated instanceof CreateTransfer transfer && transfer.amount() % 2 == 0
-                ? transfer.withAttestation(fixture.getPayeeHint(transfer.payee()))
-                : generated;
         if (request instanceof SweepFees sweep) {
             // These cuts are likely to find fees in a channel.
             scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAudit(random.nextBoolean()));
@@ -120,32 +130,18 @@ public final class RandomWorkload {
             }
         }
         if (request instanceof Request.KeyedWrite && random.nextInt(8) == 0) {
-            cluster.getNodes().subList(0, NodeIds.SITE_COUNT).forEach(node -> submitRequest(node, request));
+            client.listSiteNodes().forEach(node -> submitRequest(node, request));
         } else {
-            submitRequest(chooseNode(), request);
+            submitRequest(client.chooseNode(), request);
         }
     }
 
     private void scheduleRequest(long delayNanos, Request request) {
-        scheduleRequest(delayNanos, choosePrincipal(request), request, _ -> {});
-    }
-
-    /** {@code onResult} runs if this attempt gets a definite answer. */
-    private void scheduleRequest(long delayNanos, Principal principal, Request request, Consumer<Operation> onResult) {
-        cluster.getScheduler().scheduleTask(Math.max(0, delayNanos), () -> {
-            if (running) {
-                client.submitRequest(chooseNode(), principal, request, operation -> {
-                    onResponse(operation);
-                    if (operation.hasResult()) {
-                        onResult.accept(operation);
-                    }
-                });
-            }
-        });
+        client.scheduleRequest(delayNanos, choosePrincipal(request), request, _ -> {});
     }
 
     private void submitRequest(SimulatedNode node, Request request) {
-        client.submitRequest(node, choosePrincipal(request), request, this::onResponse);
+        client.submitRequest(node, choosePrincipal(request), request, _ -> {});
     }
 
     private Principal choosePrincipal(Request request) {
@@ -168,6 +164,11 @@ public final class RandomWorkload {
                             && account.status() == AccountStatus.OPEN)) {
                 scheduleRequest(random.nextLong(SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
             }
+        } else if (request instanceof PutParticipant change
+                && change.creditApprovalUrl().present()) {
+            if (change.creditApprovalUrl().value() != null || !operation.hasResult()) {
+                scheduleRequest(random.nextLong(SECOND), WorkloadFixture.createCreditApprovalChange(false));
+            }
         } else if (request instanceof PutParticipant change) {
             if (change.controls().status() != ParticipantStatus.ACTIVE || !operation.hasResult()) {
                 scheduleRequest(
@@ -181,7 +182,7 @@ public final class RandomWorkload {
         } else if (operation.isWrite() && operation.getResponse() instanceof Response.Transfer transfer) {
             onTransferWritten(transfer);
         } else if (operation.getResponse() instanceof Response.GroupStatus group) {
-            scheduleRequest(
+            client.scheduleRequest(
                     0,
                     Principal.OPERATOR,
                     new GetTransfer(Randoms.chooseElement(random, group.legIds()), true),
@@ -217,6 +218,7 @@ public final class RandomWorkload {
         if (transfer.state() == TransferState.COMPLETED
                 && (transfer.kind() == TransferKind.TRANSFER || transfer.kind() == TransferKind.HOLD)) {
             completedCount++;
+            observers.readEffects(transfer.id(), transfer.payer(), transfer.payee());
             if (random.nextInt(8) == 0) {
                 scheduleRequest(0, generator.createRefund(transfer));
                 scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), generator.createRefund(transfer));
@@ -230,23 +232,23 @@ public final class RandomWorkload {
         long delayNanos = random.nextLong(DECISION_SPREAD_NANOS);
         if (transfer.state() == TransferState.APPROVING && random.nextInt(4) == 0) {
             var restriction = new UpdateAccount(transfer.payer(), generator.chooseRestrictedStatus(), null);
-            scheduleRequest(
+            client.scheduleRequest(
                     0,
                     fixture.choosePrincipal(transfer.payer()),
                     restriction,
-                    _ -> scheduleRequest(0, Principal.OPERATOR, read, _ -> {}));
+                    _ -> client.scheduleRequest(0, Principal.OPERATOR, read, _ -> {}));
         } else if (transfer.state() == TransferState.CREDITING && fixture.containsAccount(transfer.payee())) {
             // The payee's participant can see the credit before the payer's shard has learned of it.
             Principal payee = fixture.chooseOwner(transfer.payee());
-            scheduleRequest(
+            client.scheduleRequest(
                     delayNanos / 2,
                     payee,
                     new GetAccount(transfer.payee(), false),
-                    _ -> scheduleRequest(0, payee, read, _ -> {}));
+                    _ -> client.scheduleRequest(0, payee, read, _ -> {}));
         } else if (transfer.state() == TransferState.HELD && random.nextBoolean()) {
             scheduleRequest(0, generator.createHoldQuery(transfer.id().shard(), transfer.payee()));
         } else if (random.nextInt(6) == 0) {
-            scheduleRequest(
+            client.scheduleRequest(
                     delayNanos,
                     fixture.chooseOwner(transfer.payee()),
                     random.nextInt(4) == 0 ? new RejectHold(transfer.id()) : read,
@@ -257,7 +259,7 @@ public final class RandomWorkload {
     /** Submits a decision as the operator or for {@code account}, and sometimes as any participant. */
     private void scheduleDecision(long delayNanos, long account, Request decision) {
         Principal principal = random.nextInt(5) == 0 ? fixture.chooseAnyToken() : fixture.choosePrincipal(account);
-        scheduleRequest(delayNanos, principal, decision, _ -> {});
+        client.scheduleRequest(delayNanos, principal, decision, _ -> {});
     }
 
     /** Lets two accepts, a reject, a void and, for half of the holds, the deadline compete. */
@@ -305,9 +307,5 @@ public final class RandomWorkload {
                 role == ApprovalRole.PAYER ? line.task().payer() : line.task().payee(),
                 new SubmitVerdict(id, role, approved, line.epoch(), null));
         return ApprovalBatch.Verdict.PENDING;
-    }
-
-    private SimulatedNode chooseNode() {
-        return Randoms.chooseElement(random, cluster.getNodes());
     }
 }

@@ -188,11 +188,20 @@ final class RequestGenerator {
 
     private Request createTransfer(boolean hold) {
         long payer = fixture.chooseAccount();
+        return createTransfer(payer, fixture.choosePayee(payer), hold);
+    }
+
+    /** Returns a transfer, or sometimes a hold, from any other account. */
+    Request createPayment(long payee) {
+        return createTransfer(fixture.chooseOtherAccount(payee), payee, random.nextInt(4) == 0);
+    }
+
+    private Request createTransfer(long payer, long payee, boolean hold) {
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         return new CreateTransfer(
                         payer,
                         chooseSpelling(createKey()),
-                        fixture.choosePayee(payer),
+                        payee,
                         generateAmount(),
                         timeoutMillis,
                         random.nextBoolean() ? null : "invoice " + keyCount,

@@ -3,7 +3,6 @@ package io.sagaledger.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.IdRange;
 import io.sagaledger.model.Limits;
@@ -121,6 +120,16 @@ final class WorkloadFixture {
         return createControlChange(participant, new ParticipantControls.Change(status, null));
     }
 
+    /** Returns the change with which the plain participant starts or stops approving credits. */
+    static PutParticipant createCreditApprovalChange(boolean approves) {
+        return new PutParticipant(
+                PLAIN_PARTICIPANT,
+                Patch.ofAbsent(),
+                Patch.ofAbsent(),
+                "secret",
+                new Patch<>(true, approves ? ApprovalEndpoint.URL : null));
+    }
+
     PutParticipant createRandomStatusChange() {
         return createStatusChange(
                 Randoms.chooseElement(random, PARTICIPANTS),
@@ -148,19 +157,8 @@ final class WorkloadFixture {
         return accounts.size() % 4 != 0;
     }
 
-    /** Returns a hint that a gateway can have read at some time. */
-    Response.Attestation getPayeeHint(long account) {
-        return creations.stream()
-                .filter(creation -> hasCreditApprovals()
-                        && creation.account() == account
-                        && !PLAIN_PARTICIPANT.equals(creation.participant()))
-                .findFirst()
-                .map(creation -> Response.Attestation.ofHint(
-                        requireNonNull(tokensByParticipant.get(creation.participant()))
-                                .getFirst()
-                                .participantId(),
-                        CurrencyCodes.toNumber(creation.currency())))
-                .orElse(Response.Attestation.NONE);
+    String getParticipant(long account) {
+        return requireNonNull(creations.get(accounts.indexOf(account)).participant());
     }
 
     boolean containsAccount(long account) {
@@ -176,7 +174,11 @@ final class WorkloadFixture {
         if (random.nextInt(12) == 0) {
             return Randoms.chooseElement(random, List.of(FOREIGN_CURRENCY_ACCOUNT, UNKNOWN_ACCOUNT, CLOSED_ACCOUNT));
         }
-        return 1 + (payer + random.nextInt(accounts.size() - 1)) % accounts.size();
+        return chooseOtherAccount(payer);
+    }
+
+    long chooseOtherAccount(long account) {
+        return 1 + (account + random.nextInt(accounts.size() - 1)) % accounts.size();
     }
 
     /** Returns all accounts or a random subset. */
