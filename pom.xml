@@ -10,6 +10,7 @@
   <!-- A module depends only on modules listed before it. -->
   <modules>
     <module>core/codec</module>
+    <module>core/json</module>
     <module>core/memory</module>
     <module>core/consensus</module>
     <module>core/replica</module>

@@ -104,22 +104,26 @@ public record PackedKey(
     }
 
     private static @Nullable PackedKey parseUuid(String key) {
-        if (key.length() != UUID_LENGTH
-                || key.charAt(8) != '-'
-                || key.charAt(13) != '-'
-                || key.charAt(18) != '-'
-                || key.charAt(23) != '-') {
+        if (key.length() != UUID_LENGTH) {
             return null;
         }
-        byte[] digits = key.getBytes(StandardCharsets.ISO_8859_1);
-        // A surrogate pair becomes a single replacement byte.
-        if (digits.length != UUID_LENGTH) {
+        byte[] characters = key.getBytes(StandardCharsets.ISO_8859_1);
+        return parseUuid(characters, 0, characters.length);
+    }
+
+    /** Returns the key in {@code text[start, start + length)}, or null unless it is a lower-case UUID. */
+    public static @Nullable PackedKey parseUuid(byte[] text, int start, int length) {
+        if (length != UUID_LENGTH
+                || text[start + 8] != '-'
+                || text[start + 13] != '-'
+                || text[start + 18] != '-'
+                || text[start + 23] != '-') {
             return null;
         }
-        long first = parseGroups(digits, 0, 4);
-        long second = parseGroups(digits, 9, 14);
-        long third = parseGroups(digits, 19, 24);
-        long fourth = parseGroups(digits, 28, 32);
+        long first = parseGroups(text, start, start + 4);
+        long second = parseGroups(text, start + 9, start + 14);
+        long third = parseGroups(text, start + 19, start + 24);
+        long fourth = parseGroups(text, start + 28, start + 32);
         return (first | second | third | fourth) < 0
                 ? null
                 : new PackedKey((first << Integer.SIZE) | second, (third << Integer.SIZE) | fourth, null);

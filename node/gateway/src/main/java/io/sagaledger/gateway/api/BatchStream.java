@@ -40,7 +40,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
     /** Limits how long a buffered batch occupies its event loop at a time, as the size of a socket read does for others. */
     private static final int MAX_BLOCKS_PER_ITERATION = 16;
 
-    /** Estimates the CPU time of an invalid line: an exception, a new parser and an error result. */
+    /** Estimates the CPU time of an invalid line: two exceptions, a parser for its message and an error result. */
     private static final long INVALID_LINE_NANOS = 20_000;
 
     private static final long BLANK_LINE_NANOS = 200;
@@ -209,11 +209,11 @@ final class BatchStream implements ExchangeListener, OperationSource {
                 if (yielded) {
                     return false;
                 }
-            }
-            if (!content.isReadable()) {
+            } else if (content.isReadable()) {
+                splitter.readContent(content);
+            } else {
                 return true;
             }
-            splitter.readContent(content);
         }
         return false;
     }
@@ -227,7 +227,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
             return false;
         }
         try {
-            return tryStartOperation(splitter.getLineBytes(), splitter.getLineLength());
+            return tryStartOperation(splitter.getBuffer(), splitter.getLineStart(), splitter.getLineLength());
         } catch (RuntimeException exception) {
             Result failure = Responder.describeFailure(exception);
             sendResult(lineCount++, failure);
@@ -246,7 +246,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         }
     }
 
-    private boolean tryStartOperation(byte[] bytes, int length) {
+    private boolean tryStartOperation(byte[] bytes, int start, int length) {
         ApiException formatViolation = formatCheck.getViolation();
         if (formatViolation != null && !splitter.isLineBlank()) {
             throw formatViolation;
@@ -259,26 +259,32 @@ final class BatchStream implements ExchangeListener, OperationSource {
         if (queue.isLimited()
                 && !revoked
                 && Arrays.equals(
-                        bytes, 0, Math.min(length, TRANSFER_PREFIX.length), TRANSFER_PREFIX, 0, TRANSFER_PREFIX.length)
+                        bytes,
+                        start,
+                        start + Math.min(length, TRANSFER_PREFIX.length),
+                        TRANSFER_PREFIX,
+                        0,
+                        TRANSFER_PREFIX.length)
                 && queue.checkBacklog(WorkClass.NEW_WRITE, source) == ParticipantQueue.Outcome.REFUSED) {
             sendResult(lineCount++, OperationExecutor.OVERLOADED);
             return true;
         }
         Fields fields = context.clearFields();
-        if (!context.parser().parseObject(bytes, 0, length, fields)) {
+        if (!context.parser().parseLine(bytes, start, start + length, fields)) {
             chargeUnusableLine(BLANK_LINE_NANOS);
             return true;
         }
         if (revoked) {
             throw ApiException.of(Credential.INVALID_TOKEN);
         }
-        if (MessageAcknowledgements.matchesLine(fields)) {
+        Operation operation = Operation.resolveBatchLine(fields);
+        if (operation == null) {
             Result result = MessageAcknowledgements.executeLine(context, credential.principal(), fields);
             sendResult(lineCount++, result);
             chargeUnusableLine(MessageAcknowledgements.CPU_NANOS);
             return true;
         }
-        Operation operation = Operation.resolveBatchLine(fields);
+
         requiredBytes = ResultSize.estimateBytes(operation, fields, length, includeSteps);
         if (!reservation.hasRoom(requiredBytes)) {
             return false;

@@ -1,81 +1,113 @@
 package io.sagaledger.gateway.api;
 
 import io.netty.buffer.ByteBuf;
+import io.sagaledger.json.ByteSearch;
+import io.sagaledger.json.JsonReader;
 import java.util.Arrays;
 
-/** Splits a byte stream into lines. It buffers at most {@code maxLineBytes}, and skips a longer line. */
+/**
+ * Splits a byte stream into lines. It copies many lines at a time, buffers at most {@code maxLineBytes} and a line feed, and skips a longer
+ * line. A line feed and padding follow each complete line, as {@link JsonReader} requires.
+ */
 final class LineSplitter {
-    private static final int INITIAL_LINE_BYTES = 256;
+    /** The line feed that ends each search, and the padding. */
+    private static final int TRAILER_BYTES = 1 + ByteSearch.PADDING_BYTES;
 
-    private final int maxLineBytes;
-    private byte[] line = new byte[INITIAL_LINE_BYTES];
-    private int lineLength;
-    private boolean lineTooLong;
-    private boolean lineBlank = true;
-    private boolean lineComplete;
+    private final int maxBufferedBytes;
+    private byte[] buffer = new byte[TRAILER_BYTES];
+    private int lineStart;
+
+    /** The index of the current line's line feed, or {@code dataEnd} if that has not arrived. */
+    private int lineEnd;
+
+    private int dataEnd;
+
+    /** Whether the start of the current line was discarded, and whether that was blank. */
+    private boolean lineTruncated;
+
+    private boolean discardedBytesBlank = true;
 
     LineSplitter(int maxLineBytes) {
-        this.maxLineBytes = maxLineBytes;
+        maxBufferedBytes = Math.clamp(maxLineBytes + 1L, 1, Integer.MAX_VALUE - TRAILER_BYTES);
     }
 
-    /** Consumes {@code content} up to the end of the current line. */
+    /** Consumes as much of {@code content} as fits. The current line must be incomplete. */
     void readContent(ByteBuf content) {
-        int length = content.bytesBefore((byte) '\n');
-        lineComplete = length >= 0;
-        appendToLine(content, lineComplete ? length : content.readableBytes());
-        if (lineComplete) {
-            content.skipBytes(1);
-        }
+        int length = Math.min(content.readableBytes(), prepareBuffer(content.readableBytes()));
+        content.readBytes(buffer, dataEnd, length);
+        findLineEnd(length);
     }
 
     /** Completes a last line that has no line feed. */
     void endInput() {
-        lineComplete = lineLength > 0 || lineTooLong;
+        if (!isLineComplete() && (lineStart < dataEnd || lineTruncated)) {
+            prepareBuffer(1);
+            buffer[dataEnd] = '\n';
+            findLineEnd(1);
+        }
     }
 
     boolean isLineComplete() {
-        return lineComplete;
+        return lineEnd < dataEnd;
     }
 
     boolean isLineBlank() {
-        return lineBlank;
+        int index = lineStart;
+        while (index < lineEnd && JsonReader.isWhitespace(buffer[index])) {
+            index++;
+        }
+        return discardedBytesBlank && index == lineEnd;
     }
 
     /** False for a blank line of any length, because that must get no index. */
     boolean isLineTooLong() {
-        return lineTooLong && !lineBlank;
+        return lineTruncated && !isLineBlank();
     }
 
-    /** Returns an array that starts with the current line, without its line feed. */
-    byte[] getLineBytes() {
-        return line;
+    /** Returns the array that has the current line. */
+    byte[] getBuffer() {
+        return buffer;
     }
 
+    int getLineStart() {
+        return lineStart;
+    }
+
+    /** Excludes the line feed. */
     int getLineLength() {
-        return lineLength;
+        return lineEnd - lineStart;
     }
 
     void discardLine() {
-        lineLength = 0;
-        lineTooLong = false;
-        lineBlank = true;
-        lineComplete = false;
+        lineTruncated = false;
+        discardedBytesBlank = true;
+        lineStart = lineEnd + 1;
+        lineEnd = ByteSearch.findLineFeed(buffer, lineStart);
     }
 
-    private void appendToLine(ByteBuf content, int length) {
-        lineBlank = lineBlank
-                && content.forEachByte(
-                                content.readerIndex(), length, value -> value == ' ' || value == '\t' || value == '\r')
-                        < 0;
-        lineTooLong |= length > maxLineBytes - lineLength;
-        if (lineTooLong) {
-            content.skipBytes(length);
-            return;
+    /** Makes room for up to {@code byteCount} bytes after the incomplete line, and returns how many fit, which is at least 1. */
+    private int prepareBuffer(int byteCount) {
+        if (dataEnd - lineStart == maxBufferedBytes) {
+            discardedBytesBlank = isLineBlank();
+            lineTruncated = true;
+            lineStart = dataEnd;
         }
-        if (lineLength + length > line.length) {
-            line = Arrays.copyOf(line, Math.clamp(2L * line.length, lineLength + length, maxLineBytes));
+        if (lineStart > 0) {
+            System.arraycopy(buffer, lineStart, buffer, 0, dataEnd - lineStart);
+            dataEnd -= lineStart;
+            lineStart = 0;
         }
-        content.readBytes(line, lineLength, length);
-        lineLength += length;
+        int capacity = buffer.length - TRAILER_BYTES;
+        if (byteCount > capacity - dataEnd && capacity < maxBufferedBytes) {
+            capacity = (int) Math.min(maxBufferedBytes, Math.max(2L * capacity, (long) dataEnd + byteCount));
+            buffer = Arrays.copyOf(buffer, capacity + TRAILER_BYTES);
+        }
+        return capacity - dataEnd;
+    }
+
+    private void findLineEnd(int addedByteCount) {
+        buffer[dataEnd + addedByteCount] = '\n';
+        lineEnd = ByteSearch.findLineFeed(buffer, dataEnd);
+        dataEnd += addedByteCount;
     }
 }

@@ -5,7 +5,6 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.Result;
-import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
@@ -21,10 +20,6 @@ final class MessageAcknowledgements {
     private static final byte[] SEQUENCE = JsonOutput.encodeTemplate(",'sequence':");
 
     private MessageAcknowledgements() {}
-
-    static boolean matchesLine(Fields fields) {
-        return fields.getString(Field.OP).equals(Operation.ACKNOWLEDGE_MESSAGES);
-    }
 
     static Result executeLine(LoopContext context, Principal principal, Fields fields) {
         fields.checkAllowed(BODY_MASK | Field.OP.getBit());

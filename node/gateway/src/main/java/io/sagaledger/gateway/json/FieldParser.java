@@ -1,17 +1,15 @@
 package io.sagaledger.gateway.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import io.sagaledger.gateway.json.Fields.ValueType;
+import io.sagaledger.json.ByteSearch;
+import io.sagaledger.json.JsonReader;
+import io.sagaledger.json.NameIndex;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,58 +18,73 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Parses one JSON object, a request body or a batch line, into {@link Fields}. All objects of an event loop are fed to
- * one non-blocking Jackson parser, which is replaced only after invalid input and after many metadata keys.
- */
+/** Parses one JSON object, a request body or a batch line, into {@link Fields}. An event loop reuses one instance. */
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-            .build();
-    private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
-
     private static final int MAX_ELEMENT_COUNT = CreateTransferGroup.MAX_LEG_COUNT;
-    private static final int TOP_LEVEL_VALUE_DEPTH = 2;
-    private static final int BYTES_PER_CACHED_KEY = 64;
-    private static final int MAX_CACHED_KEY_BYTES = 128 << 10;
+    private static final Members ROOT_MEMBERS = Members.of(null);
 
-    private JsonParser parser = createParser();
+    /** Null for a field that is not an object. */
+    private static final @Nullable Members[] MEMBERS_BY_ORDINAL = Arrays.stream(Field.values())
+            .map(field -> field.isObject() ? Members.of(field) : null)
+            .toArray(Members[]::new);
 
-    /** Estimates the metadata keys in the parser's symbol table, which retains every field name. */
-    private int cachedKeyBytes;
+    private final JsonReader reader = new JsonReader();
 
-    /** Adds the object in {@code bytes[start, end)} to {@code fields}. Returns false if the range is blank. */
-    public boolean parseObject(byte[] bytes, int start, int end, Fields fields) {
-        int contentStart = skipByteOrderMark(bytes, start, end);
-        int contentEnd = end;
-        while (contentEnd > contentStart && isWhitespace(bytes[contentEnd - 1])) {
-            contentEnd--;
+    /** The fields that an object may have, in the order of {@code names}. Their own names start with {@code prefix}. */
+    @SuppressWarnings("ArrayRecordComponent") // No instance is compared.
+    private record Members(String prefix, Field[] fields, NameIndex names) {
+        static Members of(@Nullable Field parent) {
+            String prefix = parent == null ? "" : parent.getName() + ".";
+            Field[] fields = Arrays.stream(Field.values())
+                    .filter(field -> field.getParent() == parent)
+                    .toArray(Field[]::new);
+            return new Members(
+                    prefix,
+                    fields,
+                    new NameIndex(Arrays.stream(fields)
+                            .map(field -> field.getName().substring(prefix.length()))
+                            .toList()));
         }
-        if (contentStart == contentEnd) {
+    }
+
+    /**
+     * Adds the object in {@code bytes[start, end)} to {@code fields}, which refer to that range until they are cleared. Returns false if
+     * the range is blank.
+     */
+    public boolean parseObject(byte[] bytes, int start, int end, Fields fields) {
+        if (start == end) {
             return false;
         }
-        // Generated clients send an omitted optional body as null.
-        if (Arrays.equals(bytes, contentStart, contentEnd, NULL_LITERAL, 0, NULL_LITERAL.length)) {
-            return true;
-        }
+        byte[] line = Arrays.copyOfRange(bytes, start, end + 1 + ByteSearch.PADDING_BYTES);
+        line[end - start] = '\n';
+        return parseLine(line, 0, end - start, fields);
+    }
+
+    /** Like {@link #parseObject}, without a copy. A line feed and {@link ByteSearch#PADDING_BYTES} must follow the range. */
+    public boolean parseLine(byte[] bytes, int start, int end, Fields fields) {
+        int contentStart = skipByteOrderMark(bytes, start, end);
+        reader.setInput(bytes, contentStart, end + 1);
+        fields.setInput(bytes);
         try {
-            readRootObject(bytes, contentStart, contentEnd, fields);
-            if (cachedKeyBytes > MAX_CACHED_KEY_BYTES) {
-                cachedKeyBytes = 0;
-                parser = createParser();
+            if (!reader.hasNextToken()) {
+                return false;
+            }
+            // Generated clients send an omitted optional body as null.
+            boolean isNull = reader.skipNull();
+            if (!isNull) {
+                readMembers(ROOT_MEMBERS, fields, true);
+            }
+            if (reader.hasNextToken()) {
+                throw ApiException.of(
+                        ErrorCode.INVALID_REQUEST,
+                        isNull ? "expected a JSON object" : "unexpected content after the JSON object");
             }
             return true;
         } catch (IOException exception) {
-            ApiException violation = end - start >= 2 && startsWideEncoding(bytes[start], bytes[start + 1])
+            throw end - start >= 2 && startsWideEncoding(bytes[start], bytes[start + 1])
                     ? createEncodingViolation()
-                    : describeSyntaxError(exception);
-            parser = createParser();
-            throw violation;
-        } catch (RuntimeException exception) {
-            parser = createParser();
-            throw exception;
+                    : SyntaxErrors.describeInput(bytes, contentStart, trimEnd(bytes, contentStart, end), exception);
         }
     }
 
@@ -85,62 +98,75 @@ public final class FieldParser {
         return ApiException.of(ErrorCode.INVALID_REQUEST, "the body is encoded in UTF-16 or UTF-32, expected UTF-8");
     }
 
-    private void readRootObject(byte[] bytes, int start, int end, Fields fields) throws IOException {
-        ByteArrayFeeder feeder = (ByteArrayFeeder) parser.getNonBlockingInputFeeder();
-        feeder.feedInput(bytes, start, end);
-        if (parser.nextToken() != JsonToken.START_OBJECT) {
-            throw ApiException.of(ErrorCode.INVALID_REQUEST, "expected a JSON object");
-        }
-        readMembers(fields, null);
-        if (!feeder.needMoreInput()) {
-            throw ApiException.of(ErrorCode.INVALID_REQUEST, "unexpected content after the JSON object");
+    private void readMembers(Members members, Fields fields, boolean allowsArrays) throws IOException {
+        for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+            int nameStart = reader.getPosition();
+            int index = reader.readName(members.names());
+            if (index == NameIndex.NOT_FOUND) {
+                reader.setPosition(nameStart);
+                throw Fields.createUnknownFieldViolation(members.prefix() + reader.readString());
+            }
+            reader.skipColon();
+            Field field = members.fields()[index];
+            if (!tryReadPlainValue(field, fields)) {
+                readOtherValue(field, fields, allowsArrays);
+            }
         }
     }
 
-    private void readMembers(Fields fields, @Nullable Field parent) throws IOException {
-        while (readToken() == JsonToken.FIELD_NAME) {
-            String name = parent == null ? parser.currentName() : parent.getName() + "." + parser.currentName();
-            Field field = Field.findByName(name);
-            if (field == null || field.getParent() != parent) {
-                throw Fields.createUnknownFieldViolation(name);
+    private boolean tryReadPlainValue(Field field, Fields fields) throws IOException {
+        if (reader.peekToken() == '"') {
+            int start = reader.skipPlainString();
+            if (start != JsonReader.NOT_PLAIN) {
+                fields.putPlainText(field, start, reader.getPosition() - 1 - start);
             }
-            readValue(field, fields);
+            return start != JsonReader.NOT_PLAIN;
+        }
+        long value = reader.readPlainInteger();
+        if (value != JsonReader.NOT_PLAIN) {
+            fields.putValue(field, ValueType.INTEGER, value);
+        }
+        return value != JsonReader.NOT_PLAIN;
+    }
+
+    private void readOtherValue(Field field, Fields fields, boolean allowsArrays) throws IOException {
+        byte first = reader.peekToken();
+        if (first == '"') {
+            fields.putText(field, ValueType.STRING, reader.readString());
+        } else if (first == '{') {
+            readObject(field, fields);
+        } else if (first == '[') {
+            if (!allowsArrays || (field != Field.LEGS && field != Field.ACCOUNT_ID_RANGES)) {
+                throw Fields.createViolation(field, "must not be an array");
+            }
+            fields.putElements(field, readElements(field, fields.getShardCount()));
+        } else if (reader.skipNull()) {
+            fields.putValue(field, ValueType.NULL, 0);
+        } else if (reader.skipTrue() || reader.skipFalse()) {
+            fields.putValue(field, ValueType.BOOLEAN, first == 't' ? 1 : 0);
+        } else {
+            readNumber(field, fields);
         }
     }
 
-    private void readValue(Field field, Fields fields) throws IOException {
-        switch (readToken()) {
-            case VALUE_STRING -> fields.putText(field, ValueType.STRING, parser.getText());
-            case VALUE_NUMBER_INT -> {
-                boolean overflow = parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER;
-                fields.putValue(
-                        field,
-                        overflow ? ValueType.UNSUPPORTED : ValueType.INTEGER,
-                        overflow ? 0 : parser.getLongValue());
-            }
-            case VALUE_NUMBER_FLOAT -> fields.putValue(field, ValueType.UNSUPPORTED, 0);
-            case VALUE_TRUE -> fields.putValue(field, ValueType.BOOLEAN, 1);
-            case VALUE_FALSE -> fields.putValue(field, ValueType.BOOLEAN, 0);
-            case VALUE_NULL -> fields.putValue(field, ValueType.NULL, 0);
-            default -> readObject(field, fields);
+    private void readNumber(Field field, Fields fields) throws IOException {
+        try (JsonParser number = reader.parseScalar()) {
+            boolean supported =
+                    number.isExpectedNumberIntToken() && number.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+            fields.putValue(
+                    field,
+                    supported ? ValueType.INTEGER : ValueType.UNSUPPORTED,
+                    supported ? number.getLongValue() : 0);
         }
     }
 
     private void readObject(Field field, Fields fields) throws IOException {
-        if ((field == Field.LEGS || field == Field.ACCOUNT_ID_RANGES)
-                && parser.isExpectedStartArrayToken()
-                && parser.getParsingContext().getNestingDepth() == TOP_LEVEL_VALUE_DEPTH) {
-            fields.putElements(field, readElements(field, fields.getShardCount()));
-            return;
-        }
-        if (parser.isExpectedStartArrayToken()) {
-            throw Fields.createViolation(field, "must not be an array");
-        }
+        Members members = MEMBERS_BY_ORDINAL[field.ordinal()];
         if (field == Field.METADATA) {
             fields.putMetadata(readMetadata());
-        } else if (field.isObject()) {
+        } else if (members != null) {
             fields.putValue(field, ValueType.OBJECT, 0);
-            readMembers(fields, field);
+            readMembers(members, fields, false);
         } else {
             throw Fields.createViolation(field, "must not be an object");
         }
@@ -148,16 +174,17 @@ public final class FieldParser {
 
     private List<Fields> readElements(Field field, int shardCount) throws IOException {
         List<Fields> elements = new ArrayList<>();
-        while (readToken() != JsonToken.END_ARRAY) {
-            if (!parser.isExpectedStartObjectToken()) {
-                throw Fields.createViolation(field, "must be an array of objects");
+        for (boolean hasElement = reader.startArray(); hasElement; hasElement = reader.continueArray()) {
+            if (reader.peekToken() != '{') {
+                throw refuseValue(field, "must be an array of objects");
             }
             if (elements.size() == MAX_ELEMENT_COUNT) {
                 throw Fields.createViolation(field, "must have at most " + MAX_ELEMENT_COUNT + " elements");
             }
             Fields element = new Fields(shardCount);
+            element.setInput(reader.getInput());
             try {
-                readMembers(element, null);
+                readMembers(ROOT_MEMBERS, element, false);
             } catch (ApiException violation) {
                 throw violation.toElementViolation(field, elements.size());
             }
@@ -169,13 +196,13 @@ public final class FieldParser {
     private Metadata readMetadata() throws IOException {
         Map<String, String> pairs = new TreeMap<>();
         int byteCount = 0;
-        while (readToken() == JsonToken.FIELD_NAME) {
-            String key = parser.currentName();
-            if (key.isEmpty() || readToken() != JsonToken.VALUE_STRING) {
-                throw Fields.createViolation(
-                        Field.METADATA, "must have keys that are not empty and values that are strings");
+        for (boolean hasPair = reader.startObject(); hasPair; hasPair = reader.continueObject()) {
+            String key = reader.readString();
+            reader.skipColon();
+            if (key.isEmpty() || reader.peekToken() != '"') {
+                throw refuseValue(Field.METADATA, "must have keys that are not empty and values that are strings");
             }
-            String value = parser.getText();
+            String value = reader.readString();
             byteCount += countMetadataBytes(key) + countMetadataBytes(value);
             if (byteCount > Metadata.MAX_BYTES) {
                 throw Fields.createViolation(
@@ -185,7 +212,6 @@ public final class FieldParser {
             if (pairs.put(key, value) != null) {
                 throw Fields.createViolation(Field.METADATA, "has a key that occurs more than once");
             }
-            cachedKeyBytes += key.length() + BYTES_PER_CACHED_KEY;
         }
         Metadata metadata = Metadata.of(pairs);
         if (metadata.estimateJsonBytes() > Metadata.MAX_JSON_BYTES) {
@@ -196,45 +222,33 @@ public final class FieldParser {
         return metadata;
     }
 
+    /** Returns the refusal of the next value, unless its first token is a syntax error, which it throws. */
+    private ApiException refuseValue(Field field, String violation) throws IOException {
+        if (reader.peekToken() != '{' && reader.peekToken() != '[') {
+            reader.skipValue();
+        }
+        return Fields.createViolation(field, violation);
+    }
+
     private static int countMetadataBytes(String text) {
         var _ = Fields.countCodePoints(Field.METADATA, text);
         return text.getBytes(StandardCharsets.UTF_8).length;
     }
 
-    private JsonToken readToken() throws IOException {
-        JsonToken token = parser.nextToken();
-        if (token == JsonToken.NOT_AVAILABLE) {
-            throw ApiException.of(ErrorCode.INVALID_REQUEST, "the JSON object is incomplete");
-        }
-        return token;
-    }
-
-    private ApiException describeSyntaxError(IOException exception) {
-        String message = exception instanceof JsonProcessingException syntaxError
-                ? syntaxError.getOriginalMessage()
-                : exception.getMessage();
-        String field = parser.getParsingContext().getCurrentName();
-        return field == null
-                ? ApiException.of(ErrorCode.INVALID_REQUEST, "invalid JSON: " + message)
-                : ApiException.ofInvalidField(field, "is followed by invalid JSON: " + message);
-    }
-
-    private static JsonParser createParser() {
-        try {
-            return FACTORY.createNonBlockingByteArrayParser();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
     private static int skipByteOrderMark(byte[] bytes, int start, int end) {
         int markEnd = start + BYTE_ORDER_MARK.length;
-        return markEnd <= end && Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+        return bytes[start] == BYTE_ORDER_MARK[0]
+                        && markEnd <= end
+                        && Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
                 ? markEnd
                 : start;
     }
 
-    private static boolean isWhitespace(byte value) {
-        return value == ' ' || value == '\t' || value == '\r' || value == '\n';
+    private static int trimEnd(byte[] bytes, int start, int end) {
+        int contentEnd = end;
+        while (contentEnd > start && JsonReader.isWhitespace(bytes[contentEnd - 1])) {
+            contentEnd--;
+        }
+        return contentEnd;
     }
 }

@@ -1,11 +1,14 @@
 package io.sagaledger.gateway.json;
 
+import io.sagaledger.json.NameIndex;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Metadata;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,9 @@ public final class Fields implements RequestFields {
         NULL,
         INTEGER,
         STRING,
+
+        /** A string without escapes that is still a range of ASCII bytes in the input. */
+        PLAIN_STRING,
         BOOLEAN,
         OBJECT,
         ARRAY,
@@ -31,10 +37,15 @@ public final class Fields implements RequestFields {
         UNSUPPORTED
     }
 
-    private final ValueType[] types = new ValueType[ALL_FIELDS.length];
+    private static final ValueType[] ALL_TYPES = ValueType.values();
+
+    /** Holds ordinals, because storing a reference in an old object costs a memory fence. */
+    private final byte[] types = new byte[ALL_FIELDS.length];
+
     private final long[] numbers = new long[ALL_FIELDS.length];
     private final String[] texts = new String[ALL_FIELDS.length];
     private final int shardCount;
+    private byte[] input = {};
     private long presentMask;
     private boolean keyFromHeader;
 
@@ -76,6 +87,14 @@ public final class Fields implements RequestFields {
     }
 
     @Override
+    public PackedKey getPackedKey() {
+        PackedKey uuid = getType(Field.KEY) == ValueType.PLAIN_STRING
+                ? PackedKey.parseUuid(input, getTextStart(Field.KEY), getTextLength(Field.KEY))
+                : null;
+        return uuid != null ? uuid : PackedKey.of(getKeySpelling());
+    }
+
+    @Override
     public ApiException createRefusal(Response.Problem problem) {
         return ApiException.of(problem);
     }
@@ -85,7 +104,7 @@ public final class Fields implements RequestFields {
             throw createViolation(field, "occurs more than once");
         }
         presentMask |= field.getBit();
-        types[field.ordinal()] = type;
+        types[field.ordinal()] = (byte) type.ordinal();
         numbers[field.ordinal()] = number;
     }
 
@@ -121,6 +140,33 @@ public final class Fields implements RequestFields {
         texts[field.ordinal()] = text;
     }
 
+    /** Sets the array to which {@link #putPlainText} refers. */
+    @SuppressWarnings("ReferenceEquality")
+    void setInput(byte[] bytes) {
+        if (input != bytes) {
+            input = bytes;
+        }
+    }
+
+    void putPlainText(Field field, int start, int length) {
+        putValue(field, ValueType.PLAIN_STRING, ((long) start << Integer.SIZE) | length);
+    }
+
+    private int getTextStart(Field field) {
+        return (int) (numbers[field.ordinal()] >>> Integer.SIZE);
+    }
+
+    private int getTextLength(Field field) {
+        return (int) numbers[field.ordinal()];
+    }
+
+    /** Returns the index of a required string in {@code names}, or {@link NameIndex#NOT_FOUND}. */
+    public int findName(Field field, NameIndex names) {
+        return getType(field) == ValueType.PLAIN_STRING
+                ? names.findIndex(input, getTextStart(field), getTextLength(field))
+                : names.findIndex(getString(field));
+    }
+
     void putMetadata(Metadata value) {
         putValue(Field.METADATA, ValueType.OBJECT, 0);
         metadata = value;
@@ -153,7 +199,7 @@ public final class Fields implements RequestFields {
 
     @Override
     public boolean hasValue(Field field) {
-        return isPresent(field) && types[field.ordinal()] != ValueType.NULL;
+        return isPresent(field) && types[field.ordinal()] != ValueType.NULL.ordinal();
     }
 
     @Override
@@ -198,6 +244,9 @@ public final class Fields implements RequestFields {
     @Override
     public String getString(Field field) {
         ValueType type = getType(field);
+        if (type == ValueType.PLAIN_STRING) {
+            return new String(input, getTextStart(field), getTextLength(field), StandardCharsets.ISO_8859_1);
+        }
         if (type != ValueType.STRING && type != ValueType.PARAMETER) {
             throw createViolation(field, "must be a string");
         }
@@ -207,7 +256,7 @@ public final class Fields implements RequestFields {
     @Override
     public String getText(Field field, int minLength, int maxLength) {
         String text = getString(field);
-        int length = countCodePoints(field, text);
+        int length = getType(field) == ValueType.PLAIN_STRING ? text.length() : countCodePoints(field, text);
         if (length < minLength || length > maxLength) {
             throw createViolation(field, "must have " + minLength + " to " + maxLength + " characters");
         }
@@ -240,6 +289,6 @@ public final class Fields implements RequestFields {
         if (!hasValue(field)) {
             throw createViolation(field, "is required");
         }
-        return types[field.ordinal()];
+        return ALL_TYPES[types[field.ordinal()]];
     }
 }

@@ -3,6 +3,7 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.json.NameIndex;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -14,10 +15,11 @@ import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One route of an operation in {@link Operations}. */
 public record Operation(OperationSpec<?> spec, ApiRoute route) {
@@ -28,26 +30,42 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
             .flatMap(spec -> spec.routes().stream().map(route -> new Operation(spec, route)))
             .toList();
 
-    private static final Map<String, Operation> BY_BATCH_NAME = ALL.stream()
+    private static final Operation[] BATCH_OPERATIONS = ALL.stream()
             .filter(operation -> operation.route.batchName() != null)
-            .collect(Collectors.toMap(operation -> operation.route.batchName(), operation -> operation));
+            .toArray(Operation[]::new);
+
+    /** The names of {@link #BATCH_OPERATIONS}, followed by {@link #ACKNOWLEDGE_MESSAGES}. */
+    private static final List<String> BATCH_NAMES = Stream.concat(
+                    Stream.of(BATCH_OPERATIONS).map(operation -> Objects.requireNonNull(operation.route.batchName())),
+                    Stream.of(ACKNOWLEDGE_MESSAGES))
+            .toList();
+
+    private static final NameIndex BATCH_NAME_INDEX = new NameIndex(BATCH_NAMES);
 
     private static final Operation FIND_TRANSFER =
             new Operation(FindTransfer.SPEC, FindTransfer.SPEC.routes().getFirst());
 
     public static Operation getByBatchName(String name) {
-        Operation operation = BY_BATCH_NAME.get(name);
-        if (operation == null) {
-            var names = new TreeSet<>(BY_BATCH_NAME.keySet());
-            names.add(ACKNOWLEDGE_MESSAGES);
-            throw Fields.createViolation(Field.OP, "must be one of " + names);
-        }
-        return operation;
+        return getBatchOperation(BATCH_NAME_INDEX.findIndex(name));
     }
 
-    /** Returns the operation of a batch line, and checks that the line has no field of another operation. */
-    public static Operation resolveBatchLine(Fields fields) {
-        Operation operation = getByBatchName(fields.getString(Field.OP));
+    private static Operation getBatchOperation(int index) {
+        if (index == NameIndex.NOT_FOUND) {
+            throw Fields.createViolation(Field.OP, "must be one of " + new TreeSet<>(BATCH_NAMES));
+        }
+        return BATCH_OPERATIONS[index];
+    }
+
+    /**
+     * Returns the operation of a batch line, and checks that the line has no field of another operation. Returns null for
+     * {@link #ACKNOWLEDGE_MESSAGES}.
+     */
+    public static @Nullable Operation resolveBatchLine(Fields fields) {
+        int index = fields.findName(Field.OP, BATCH_NAME_INDEX);
+        if (index == BATCH_OPERATIONS.length) {
+            return null;
+        }
+        Operation operation = getBatchOperation(index);
         if (operation.hasType(GetTransfer.class) && !fields.hasValue(Field.ID)) {
             operation = FIND_TRANSFER;
         }

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +14,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonPropertiesTest {
     private static final byte[] VALID_LINE =
@@ -43,6 +46,24 @@ class JsonPropertiesTest {
             assertThat(refusal.getStatus()).isEqualTo(400);
         }
         assertThat(parseAmount(VALID_LINE)).isEqualTo(1205);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'amount':05} | amount is followed by invalid JSON: Invalid numeric value: Leading zeroes not allowed
+            {'key':'a\\q'} | key is followed by invalid JSON: Unrecognized character escape 'q'
+            {amount:5} | invalid JSON: Unexpected character ('a'
+            {'metadata':{'a':x}} | a is followed by invalid JSON: Unexpected character ('x'
+            {'key':'a | the JSON object is incomplete
+            {'amount':5 | the JSON object is incomplete
+            {'amount':5} 6 | unexpected content after the JSON object
+            null 6 | expected a JSON object
+            'a' | expected a JSON object
+            {'limits':{'w\\u0065ekly':1}} | limits.weekly is not a field of this operation
+            """)
+    void namesTheMistake(String line, String expectedStart) {
+        assertThatThrownBy(() -> parseAmount(line.replace('\'', '"').getBytes(StandardCharsets.UTF_8)))
+                .hasMessageStartingWith(expectedStart);
     }
 
     @Property

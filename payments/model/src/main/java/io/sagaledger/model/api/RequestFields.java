@@ -1,6 +1,7 @@
 package io.sagaledger.model.api;
 
 import io.sagaledger.model.Metadata;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import java.util.List;
@@ -44,6 +45,11 @@ public interface RequestFields {
 
     /** Returns the required idempotency key in the syntax of the header. */
     String getKeySpelling();
+
+    /** Returns {@link #getKeySpelling} in its canonical form. */
+    default PackedKey getPackedKey() {
+        return PackedKey.of(getKeySpelling());
+    }
 
     /** Returns the exception that ends the call with {@code problem}. */
     RuntimeException createRefusal(Response.Problem problem);

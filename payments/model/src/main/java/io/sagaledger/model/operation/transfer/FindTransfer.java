@@ -67,7 +67,7 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
     private static FindTransfer parseFields(RequestFields fields) {
         return new FindTransfer(
                 fields.getPositiveInteger(Field.PAYER),
-                PackedKey.of(fields.getKeySpelling()),
+                fields.getPackedKey(),
                 FieldParsers.parseConfirmed(fields),
                 true);
     }
