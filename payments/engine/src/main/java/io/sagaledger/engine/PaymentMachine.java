@@ -52,6 +52,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public void attachGenerations(ReconciledGenerations generations) {
         context.setGenerations(generations);
+    }
+
+    @Override
+    public void attachDisclosedOffset(LongSupplier offset) {
+        context.setDisclosedOffset(offset);
     }
 
     @Override

@@ -26,6 +26,7 @@ import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
@@ -199,6 +200,26 @@ class DisclosureScenarioTest {
         assertThat(endpoint.hasReceivedNotice(id, ApprovalRole.PAYEE)).isFalse();
         resumePayeeShard.run();
         scenario.runUntil(() -> endpoint.hasReceivedNotice(id, ApprovalRole.PAYEE), 5 * SECOND);
+    }
+
+    @Test
+    void endsAnEventPageBeforeTheSettlement() {
+        Response.Transfer earlier = scenario.executeTransfer("s1n1", createTransfer(payee));
+        CreateTransfer request = createTransfer(payee);
+        Runnable resumePayeeShard = stopPayeeShard();
+        Operation transfer = scenario.submitRequest("s1n1", request);
+        scenario.runFor(500 * MILLISECOND);
+
+        Operation firstRead = scenario.submitRequest("s1n1", new ListEvents(0, 0, 10, true));
+        scenario.runFor(500 * MILLISECOND);
+
+        var firstPage = (Response.EventPage) firstRead.getResponse();
+        assertThat(firstPage.transfers()).containsExactly(earlier);
+        resumePayeeShard.run();
+        Response settled = scenario.awaitResponse(transfer);
+        var secondPage = (Response.EventPage)
+                scenario.executeRequest("s1n1", new ListEvents(0, firstPage.nextOffset(), 10, true));
+        assertThat(secondPage.transfers()).containsExactly((Response.Transfer) settled);
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.IrrevocableMessage;
 import io.sagaledger.replica.machine.MachineMessage;
 
 /** What one shard sends to another through their exactly-once FIFO channel. */
@@ -18,7 +19,17 @@ public sealed interface Message extends MachineMessage {
     non-sealed interface ForGroup extends Message {}
 
     /** Asks the payee's shard to execute again a {@code credit} that it has lost. */
-    record RepeatCredit(Losses.Transfer credit) implements Message {}
+    record RepeatCredit(Losses.Transfer credit) implements Message, IrrevocableMessage {
+        @Override
+        public long getEntityKey() {
+            return credit.payer();
+        }
+
+        @Override
+        public long getOperationKey() {
+            return credit.id().sequence();
+        }
+    }
 
     /** Answers a {@link RepeatCredit} with the time of the new credit, or {@link #REFUSED}. */
     record RepeatResult(TransferId id, long creditMillis) implements Message {
