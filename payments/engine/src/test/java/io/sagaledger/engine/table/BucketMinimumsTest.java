@@ -18,7 +18,7 @@ class BucketMinimumsTest {
         long[][] expectedMinimums = new long[SHARD_COUNT][ACCOUNT_COUNT];
         for (int round = 0; round < 100; round++) {
             int shard = random.nextInt(SHARD_COUNT);
-            long value = round + random.nextInt(10);
+            long value = round + random.nextLong(10);
             long bucketMask = random.nextInt(4) == 0 ? BucketMinimums.ALL_BUCKETS : random.nextLong();
             minimums.raiseMinimums(shard, value, bucketMask);
             minimums = copyThroughSnapshot(minimums);
