@@ -56,21 +56,21 @@ public final class DisclosureGate {
     }
 
     private final class HeldReply extends HeldOutput {
-        final Reply reply;
+        final Runnable sender;
         final boolean isWrite;
-        final Consumer<Reply> callback;
+        final Consumer<Reply> onFailure;
         final long deadlineNanos;
 
-        HeldReply(Reply reply, boolean isWrite, Consumer<Reply> callback) {
-            this.reply = reply;
+        HeldReply(Runnable sender, boolean isWrite, Consumer<Reply> onFailure) {
+            this.sender = sender;
             this.isWrite = isWrite;
-            this.callback = callback;
+            this.onFailure = onFailure;
             deadlineNanos = computeDeadlineNanos(isWrite);
         }
 
         @Override
         void sendOutput() {
-            callback.accept(reply);
+            sender.run();
         }
     }
 
@@ -155,10 +155,9 @@ public final class DisclosureGate {
             long sequence = messages.removeSelectedSequence();
             heldRows.addRow(destination, sequence, row, isWrite, sink, callId, computeDeadlineNanos(isWrite));
         } else {
-            holdReply(
-                    new Reply.Executed(context.getProtocol().decodeResponse(row)),
-                    isWrite,
-                    replies.createCallback(sink, callId));
+            var copy = new ResponseRow();
+            copy.copyFrom(row);
+            holdReply(() -> replies.sendRow(sink, callId, copy), isWrite, replies.createCallback(sink, callId));
         }
     }
 
@@ -171,18 +170,18 @@ public final class DisclosureGate {
             if (messages.getSelectedCount() == 0) {
                 callback.accept(reply);
             } else {
-                holdReply(reply, isWrite, callback);
+                holdReply(() -> callback.accept(reply), isWrite, callback);
             }
         };
     }
 
-    private void holdReply(Reply reply, boolean isWrite, Consumer<Reply> callback) {
-        var held = new HeldReply(reply, isWrite, callback);
+    private void holdReply(Runnable sender, boolean isWrite, Consumer<Reply> onFailure) {
+        var held = new HeldReply(sender, isWrite, onFailure);
         if (isServing.getAsBoolean()) {
             heldOutputs.add(held);
         } else {
             // A replica that is cut off may never learn of the commit, so the router must try another.
-            callback.accept(new Reply.Failed(isWrite));
+            onFailure.accept(new Reply.Failed(isWrite));
         }
     }
 
@@ -234,6 +233,6 @@ public final class DisclosureGate {
         List<HeldReply> failed = new ArrayList<>();
         heldOutputs.removeIf(output ->
                 output instanceof HeldReply held && held.deadlineNanos <= maxDeadlineNanos && failed.add(held));
-        failed.forEach(held -> held.callback.accept(replyFactory.apply(held.isWrite)));
+        failed.forEach(held -> held.onFailure.accept(replyFactory.apply(held.isWrite)));
     }
 }
