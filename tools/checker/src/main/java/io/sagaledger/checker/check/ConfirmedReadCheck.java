@@ -2,18 +2,17 @@ package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Entry;
+import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Transfer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.Set;
 
-/** P6: a confirmed read is at least as new as every response, from any site, that arrived before it started. */
+/** P6: a confirmed read or a decline is at least as new as every response or notice, from any site, that arrived before it started. */
 final class ConfirmedReadCheck implements Check {
     @Override
     public String getName() {
@@ -26,70 +25,83 @@ final class ConfirmedReadCheck implements Check {
                 .filter(call -> call.request().authorized() && !call.request().allowsStaleResult())
                 .toList();
         checkTransferReads(history, confirmedCalls, violations);
-        for (long account : history.setup.listAccounts()) {
-            HighWaterMarks<Long> sequences = collectSequences(history, account);
-            for (Call call : confirmedCalls) {
-                if (call.request().account() != account && call.request().operation() != Operation.GET_ACCOUNTS) {
-                    continue;
-                }
-                long minimum = sequences.getMarkBefore(account, call.startMicros());
-                findSequence(call, account)
-                        .ifPresent(sequence -> violations.requireThat(
-                                sequence >= minimum,
-                                "an account's sequence is below an acknowledged one",
-                                call,
-                                account,
-                                sequence,
-                                minimum));
-                if (call.request().operation() == Operation.GET_ACCOUNTS) {
-                    checkCut(
-                            history,
+        var bounds = new SequenceBounds(history);
+        for (Call call : confirmedCalls) {
+            long account = call.request().account();
+            long minimum = bounds.getMinimum(account, call.startMicros());
+            SequenceBounds.findSequence(call)
+                    .ifPresent(sequence -> violations.requireThat(
+                            sequence >= minimum,
+                            "an account's sequence is below an acknowledged one",
                             call,
                             account,
-                            history.getFinalEntries(account)
-                                    .tailMap(minimum, true)
-                                    .sequencedValues(),
-                            violations);
-                }
+                            sequence,
+                            minimum));
+            if (call.request().operation() == Operation.GET_ACCOUNTS) {
+                call.result()
+                        .accounts()
+                        .forEach(view -> violations.requireThat(
+                                matchesCurrentEntry(history, bounds, call, view),
+                                "a cut matches no current entry",
+                                call,
+                                view));
             }
         }
-    }
-
-    /** A cut has no sequence, and omits from held what is already credited, so it is matched by value. */
-    private static void checkCut(
-            History history, Call call, long accountId, SequencedCollection<Entry> candidates, Violations violations) {
-        for (Result.Account account : call.result().accounts()) {
-            if (account.id() == accountId) {
+        for (Transfer transfer : history.finalTransfers.values()) {
+            if ("insufficient_funds".equals(transfer.reason())) {
                 violations.requireThat(
-                        matchesAnyEntry(history, call, account, candidates),
-                        "a cut matches no current entry",
-                        call,
-                        account);
+                        mayHaveLackedFunds(history, bounds, transfer),
+                        "a decline misses an acknowledged credit",
+                        transfer);
             }
         }
     }
 
-    /** The balance can include later credits of groups that had started, which the cut counts from their commit. */
-    private static boolean matchesAnyEntry(
-            History history, Call cut, Result.Account account, SequencedCollection<Entry> entries) {
-        // Most cuts equal one of the first entries, which the search below would reach last.
-        if (entries.stream()
-                .anyMatch(entry -> entry.balance() == account.balance() && entry.held() >= account.held())) {
-            return true;
-        }
+    /**
+     * A cut has no sequence, and omits from held what is already credited, so it is matched by value. Its balance can include later credits that
+     * were certain. It answers only once those are applied, so every later read must have them.
+     */
+    private static boolean matchesCurrentEntry(
+            History history, SequenceBounds bounds, Call cut, Result.Account account) {
+        SequencedCollection<Entry> entries = history.getFinalEntries(account.id())
+                .tailMap(bounds.getMinimum(account.id(), cut.startMicros()), true)
+                .sequencedValues();
+        long maximum = bounds.getMaximum(account.id(), cut.endMicros());
+        List<Entry> candidates =
+                entries.stream().takeWhile(entry -> entry.sequence() <= maximum).toList();
         Set<Long> laterCreditSums = new HashSet<>(Set.of(0L));
-        for (Entry entry : entries.reversed()) {
+        for (Entry entry : candidates.reversed()) {
             if (laterCreditSums.contains(account.balance() - entry.balance()) && entry.held() >= account.held()) {
                 return true;
             }
             Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
-            if (credited != null && credited.groupId() != null && history.wasAttemptedBy(credited, cut.endMicros())) {
+            if (credited != null
+                    && (credited.groupId() != null || credited.isSettledWithoutReply())
+                    && history.wasAttemptedBy(credited, cut.endMicros())) {
                 laterCreditSums.addAll(laterCreditSums.stream()
                         .map(sum -> sum + entry.amount())
                         .toList());
             }
         }
         return false;
+    }
+
+    /** Returns whether the balance was too low at any entry from the newest that was acknowledged before the first attempt until the decline. */
+    private static boolean mayHaveLackedFunds(History history, SequenceBounds bounds, Transfer declined) {
+        long payer = declined.payer();
+        long requiredBalance =
+                declined.amount() + history.setup.getGroup(payer).computeFee(declined, declined.amount());
+        long declineMicros = declined.steps().getLast().parseTimeMicros();
+        return history
+                .getFinalEntries(payer)
+                .tailMap(
+                        bounds.getMinimum(
+                                payer, history.findFirstAttemptMicros(declined).orElse(0)),
+                        true)
+                .values()
+                .stream()
+                .takeWhile(entry -> Micros.parse(entry.time()) <= declineMicros)
+                .anyMatch(entry -> entry.balance() < requiredBalance);
     }
 
     private static void checkTransferReads(History history, List<Call> confirmedCalls, Violations violations) {
@@ -123,42 +135,5 @@ final class ConfirmedReadCheck implements Check {
 
     private static long getVersion(Transfer transfer) {
         return 1L + transfer.steps().size();
-    }
-
-    private static HighWaterMarks<Long> collectSequences(History history, long account) {
-        HighWaterMarks<Long> sequences = new HighWaterMarks<>();
-        Map<String, List<Entry>> entries = history.groupEntriesByTransfer(account);
-        for (Call call : history.calls) {
-            findSequence(call, account)
-                    .ifPresent(sequence -> sequences.addObservation(account, call.endMicros(), sequence));
-            for (Transfer transfer : call.result().transfers()) {
-                for (Entry entry : entries.getOrDefault(transfer.id(), List.of())) {
-                    // Each entry of a saga has the name of the step that wrote it.
-                    if (transfer.hasTerminated()
-                            || transfer.findStep(entry.type()).isPresent()) {
-                        sequences.addObservation(account, call.endMicros(), entry.sequence());
-                    }
-                }
-            }
-        }
-        return sequences;
-    }
-
-    /** Returns the newest sequence of {@code account}, if {@code call} shows it. */
-    private static Optional<Long> findSequence(Call call, long account) {
-        if (!call.hasSucceeded()
-                || call.request().account() != account
-                || call.request().query().containsKey("cursor")) {
-            return Optional.empty();
-        }
-        return switch (call.request().operation()) {
-            case GET_ACCOUNT -> Optional.of(call.result().accounts().getFirst().sequence());
-            case LIST_ENTRIES ->
-                Optional.of(call.result().entries().stream()
-                        .mapToLong(Entry::sequence)
-                        .max()
-                        .orElse(0));
-            default -> Optional.empty();
-        };
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.CreditRace;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.Event;
 import io.sagaledger.checker.history.FaultInterval;
@@ -37,6 +38,7 @@ final class History {
     /** With the key and group of each transfer, also where a response hid them from its caller, and with a refunded amount of 0. */
     final List<Call> calls;
 
+    final List<CreditRace> creditRaces;
     final List<ApprovalCall> approvalCalls;
     final List<StreamDelivery> streamDeliveries;
     final List<FaultInterval> faults;
@@ -59,6 +61,7 @@ final class History {
                 .sorted(Comparator.comparingLong(Call::endMicros))
                 .toList();
         calls = fillInHiddenKeys(recordedCalls);
+        creditRaces = selectEvents(events, CreditRace.class).toList();
         streamDeliveries = selectEvents(events, StreamDelivery.class).toList();
         approvalCalls = selectEvents(events, ApprovalCall.class).toList();
         faults = selectEvents(events, FaultInterval.class)
@@ -177,6 +180,11 @@ final class History {
     private Stream<Call> streamEffectiveCalls(Transfer transfer) {
         return callsByTransferId.getOrDefault(transfer.id(), List.of()).stream()
                 .filter(call -> call.request().authorized() && call.mayHaveEffect());
+    }
+
+    /** Includes the calls of {@link #creditRaces}, whose accounts the other indexes omit. */
+    Stream<Call> streamAllCalls() {
+        return Stream.concat(calls.stream(), creditRaces.stream().flatMap(race -> race.calls().stream()));
     }
 
     List<Call> listSuccesses(Operation operation) {

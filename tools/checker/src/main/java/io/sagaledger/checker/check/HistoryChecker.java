@@ -19,6 +19,7 @@ public final class HistoryChecker {
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),
+            new CreditRaceCheck(),
             new FeeCheck(),
             new PositionCheck(),
             new GroupAtomicityCheck(),

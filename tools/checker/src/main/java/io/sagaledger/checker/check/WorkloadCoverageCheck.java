@@ -29,7 +29,10 @@ final class WorkloadCoverageCheck implements Check {
                 sagas.size());
         for (Operation operation : Operation.values()) {
             violations.requireThat(
-                    history.listSuccesses(operation).stream().anyMatch(call -> !call.finalRead()),
+                    history.streamAllCalls()
+                            .anyMatch(call -> call.request().operation() == operation
+                                    && call.hasSucceeded()
+                                    && !call.finalRead()),
                     "an operation never succeeded",
                     operation);
         }

@@ -45,6 +45,7 @@ public final class FaultSchedule {
             throws IOException, InterruptedException {
         Instant start = Instant.now();
         List<Fault> round = new ArrayList<>(faults);
+        long healthySinceMicros = 0;
         Thread.sleep(FaultContext.SHORT_FAULT);
         for (int index = 0;
                 index / round.size() < minRoundCount || Instant.now().isBefore(start.plus(duration));
@@ -61,7 +62,13 @@ public final class FaultSchedule {
             if (context.fault().isConfinedToOneSite()) {
                 Thread.sleep(RETURN_DURATION);
                 history.appendEvent(new SiteFault(
-                        context.fault().name(), context.sites().getFirst(), startMicros, Micros.readClock()));
+                        context.fault().name(),
+                        context.sites().getFirst(),
+                        healthySinceMicros,
+                        startMicros,
+                        Micros.readClock()));
+            } else {
+                healthySinceMicros = Micros.readClock();
             }
             Thread.sleep(context.generateDuration(500, 3_000));
         }

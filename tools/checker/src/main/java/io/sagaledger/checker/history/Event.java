@@ -8,10 +8,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
     @JsonSubTypes.Type(Setup.class),
     @JsonSubTypes.Type(Call.class),
+    @JsonSubTypes.Type(CreditRace.class),
     @JsonSubTypes.Type(ApprovalCall.class),
     @JsonSubTypes.Type(StreamDelivery.class),
     @JsonSubTypes.Type(FaultInterval.class),
     @JsonSubTypes.Type(SiteFault.class),
     @JsonSubTypes.Type(RunFailure.class),
 })
-public sealed interface Event permits Setup, Call, ApprovalCall, StreamDelivery, FaultInterval, SiteFault, RunFailure {}
+public sealed interface Event
+        permits Setup, Call, CreditRace, ApprovalCall, StreamDelivery, FaultInterval, SiteFault, RunFailure {}

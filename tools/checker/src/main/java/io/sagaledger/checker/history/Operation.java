@@ -15,6 +15,8 @@ public enum Operation {
     VOID("POST", "/v1/transfers/{transfer}/void"),
     VERDICT("POST", "/v1/transfers/{transfer}/verdict"),
     UPDATE_ACCOUNT("PATCH", "/v1/accounts/{account}"),
+    /** The payee of a {@link CreditRace} has a participant that is named after it. */
+    UPDATE_PARTICIPANT("PATCH", "/v1/participants/verify-{account}"),
     GET_TRANSFER("GET", "/v1/transfers/{transfer}"),
     FIND_TRANSFER("GET", "/v1/transfers"),
     GET_ACCOUNT("GET", "/v1/accounts/{account}"),
@@ -43,6 +45,11 @@ public enum Operation {
                 .replace("{account}", Long.toString(request.account()))
                 .replace("{transfer}", request.transferId())
                 .replace("{currency}", request.currency());
+    }
+
+    /** Returns whether the operation changes an object, under an optional idempotency key. */
+    public boolean isUpdate() {
+        return this == UPDATE_ACCOUNT || this == UPDATE_PARTICIPANT;
     }
 
     /** Returns whether the operation creates a transfer under an idempotency key. */

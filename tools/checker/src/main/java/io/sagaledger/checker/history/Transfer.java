@@ -80,6 +80,13 @@ public record Transfer(
         return hasCompleted() || state.equals("compensated");
     }
 
+    /** Returns whether one entry of the payer's shard executed the steps credit and settle, so that the credit can have been in transit. */
+    public boolean isSettledWithoutReply() {
+        return findStep("settle")
+                .filter(settle -> steps.contains(new Step("credit", settle.site(), settle.epoch(), settle.time())))
+                .isPresent();
+    }
+
     public boolean isFeeSweep() {
         return kind.equals("fee_sweep");
     }

@@ -2,6 +2,7 @@ package io.sagaledger.checker.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Caller;
@@ -49,7 +50,7 @@ final class ApprovalEndpoint implements AutoCloseable {
     private final RecordingClient client;
     private final Random random;
     private final HttpServer server;
-    private final TaskGroup lateVerdicts;
+    private final TaskGroup tasks;
     private final ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, NavigableMap<Long, Boolean>> verdictsByRequest = new HashMap<>();
     /** By the id of each transfer whose credit was asked for or whose outcome has arrived, whether the outcome has. */
@@ -62,7 +63,7 @@ final class ApprovalEndpoint implements AutoCloseable {
         this.history = history;
         this.random = random;
         client = new RecordingClient(api, history, false);
-        lateVerdicts = new TaskGroup(history);
+        tasks = new TaskGroup(history);
         server = HttpServer.create(new InetSocketAddress(host, 0), 0);
         server.createContext("/", this::handlePost);
         server.setExecutor(handlers);
@@ -73,6 +74,12 @@ final class ApprovalEndpoint implements AutoCloseable {
         return "http://%s:%d/"
                 .formatted(
                         server.getAddress().getHostString(), server.getAddress().getPort());
+    }
+
+    /** Serves {@code path} by {@code handler}, and returns its URL. */
+    String addHandler(String path, HttpHandler handler) {
+        server.createContext("/" + path, handler);
+        return getUrl() + path;
     }
 
     void setSigningSecret(String secret) {
@@ -89,7 +96,7 @@ final class ApprovalEndpoint implements AutoCloseable {
 
     private void handlePost(HttpExchange exchange) throws IOException {
         try (exchange) {
-            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            String body = readBody(exchange);
             boolean signatureValid = isSignatureValid(
                     String.valueOf(exchange.getRequestHeaders().getFirst("Sagaledger-Signature")), body);
             StringBuilder answers = new StringBuilder();
@@ -97,12 +104,26 @@ final class ApprovalEndpoint implements AutoCloseable {
                 answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid, false));
             }
             Thread.sleep(random.nextInt(MAX_RESPONSE_DELAY_MILLIS));
-            byte[] response = answers.toString().getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(200, response.length == 0 ? -1 : response.length);
-            exchange.getResponseBody().write(response);
+            sendAnswers(exchange, answers.toString());
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    static String readBody(HttpExchange exchange) throws IOException {
+        return new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    static void sendAnswers(HttpExchange exchange, String answers) throws IOException {
+        try (exchange) {
+            byte[] response = answers.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, response.length == 0 ? -1 : response.length);
+            exchange.getResponseBody().write(response);
+        }
+    }
+
+    static String formatVerdict(String transferId, String verdict) {
+        return Json.MAPPER.createObjectNode().put("transfer_id", transferId).put("verdict", verdict) + "\n";
     }
 
     /** A pulled message has no signature and no response. */
@@ -122,9 +143,14 @@ final class ApprovalEndpoint implements AutoCloseable {
         if (!type.equals("approve")) {
             outcomeReceivedById.merge(transferId, verdict.isEmpty(), Boolean::logicalOr);
         }
-        return verdict.isEmpty()
-                ? ""
-                : Json.MAPPER.createObjectNode().put("transfer_id", transferId).put("verdict", verdict) + "\n";
+        if (type.equals("credited")) {
+            tasks.startTask(() -> new SettlementReader(api, history, client, random)
+                    .readEffects(
+                            transferId,
+                            line.path("payer").asLong(),
+                            line.path("payee").asLong()));
+        }
+        return verdict.isEmpty() ? "" : formatVerdict(transferId, verdict);
     }
 
     private String issueVerdict(String type, String transferId, long epoch, boolean pulled) {
@@ -139,7 +165,7 @@ final class ApprovalEndpoint implements AutoCloseable {
                 .withField("type", type)
                 .withField("approved", approved)
                 .withField("epoch", epoch);
-        lateVerdicts.startTask(() -> {
+        tasks.startTask(() -> {
             Thread.sleep(random.nextInt(late ? MAX_VERDICT_DELAY_MILLIS : MAX_RESPONSE_DELAY_MILLIS));
             client.sendWithRetries(verdict, () -> api.chooseNode(random));
         });
@@ -174,6 +200,6 @@ final class ApprovalEndpoint implements AutoCloseable {
     public void close() {
         server.stop(0);
         handlers.close();
-        lateVerdicts.close();
+        tasks.close();
     }
 }

@@ -5,7 +5,11 @@ import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
+import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 
 /** Reads one participant's event stream, resuming it at a random node each time. */
@@ -15,6 +19,7 @@ final class EventFollower {
     private final Caller caller;
     private final Random random;
     private String cursor = "now";
+    private List<Transfer> lastEvents = List.of();
 
     EventFollower(HttpApi api, RecordingClient client, Caller caller, Random random) {
         this.api = api;
@@ -33,10 +38,18 @@ final class EventFollower {
                         caller == Caller.APPROVING_BANK ? request.withQuery("include", "holds") : request,
                         api.chooseNode(random))
                 .result();
+        lastEvents = result.transfers();
         if (!result.cursor().isEmpty()) {
             cursor = result.cursor();
         }
         return result.error().isEmpty();
+    }
+
+    /** Returns the transfer of the last poll that ended last. */
+    Optional<Transfer> findNewestEvent() {
+        return lastEvents.stream()
+                .max(Comparator.comparingLong(
+                        transfer -> transfer.steps().getLast().parseTimeMicros()));
     }
 
     void readToEnd() throws IOException, InterruptedException {

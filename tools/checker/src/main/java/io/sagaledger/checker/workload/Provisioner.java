@@ -88,13 +88,19 @@ final class Provisioner {
     private AccountGroup createGroup(long firstId, int accountCount, long fixedFee, long basisPoints)
             throws IOException, InterruptedException {
         AccountGroup group =
-                new AccountGroup(chooseUnusedCurrency(), firstId, accountCount, OPENING_BALANCE, fixedFee, basisPoints);
-        sendRequest("PUT", "/v1/currencies/" + group.currency(), Map.of());
+                new AccountGroup(createCurrency(), firstId, accountCount, OPENING_BALANCE, fixedFee, basisPoints);
         sendRequest("PUT", "/v1/fees/" + group.currency(), Map.of("fixed", fixedFee, "basis_points", basisPoints));
         for (long account : group.listAccounts()) {
             createAccount(account, group.currency(), OPENING_BALANCE);
         }
         return group;
+    }
+
+    /** The currency counts as unused until money has been issued in it. */
+    String createCurrency() throws IOException, InterruptedException {
+        String currency = chooseUnusedCurrency();
+        sendRequest("PUT", "/v1/currencies/" + currency, Map.of());
+        return currency;
     }
 
     private String chooseUnusedCurrency() throws IOException, InterruptedException {

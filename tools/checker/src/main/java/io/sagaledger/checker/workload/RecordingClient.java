@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Sends requests and appends each attempt to the history. */
@@ -27,12 +28,23 @@ final class RecordingClient {
 
     private final RequestSender sender;
     private final HistoryFile history;
+    private final Consumer<Call> recorder;
     private final boolean finalReads;
     private final Set<ScopedKey> usedKeys = ConcurrentHashMap.newKeySet();
     private final Set<String> groupIds = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> payeesByTransferId = new ConcurrentHashMap<>();
 
     RecordingClient(HttpApi api, HistoryFile history, boolean finalReads) {
+        this(api, history, finalReads, history::appendEvent);
+    }
+
+    /** Passes each attempt to {@code recorder} instead. */
+    RecordingClient(HttpApi api, HistoryFile history, Consumer<Call> recorder) {
+        this(api, history, false, recorder);
+    }
+
+    private RecordingClient(HttpApi api, HistoryFile history, boolean finalReads, Consumer<Call> recorder) {
+        this.recorder = recorder;
         this.sender = new RequestSender(api);
         this.history = history;
         this.finalReads = finalReads;
@@ -93,7 +105,7 @@ final class RecordingClient {
     private Call recordCall(Request request, ClusterFile.Node node, long startMicros, int status, Result result) {
         Call call =
                 new Call(request, node.site(), node.id(), startMicros, Micros.readClock(), status, result, finalReads);
-        history.appendEvent(call);
+        recorder.accept(call);
         result.transfers().stream()
                 .map(Transfer::groupId)
                 .filter(Objects::nonNull)

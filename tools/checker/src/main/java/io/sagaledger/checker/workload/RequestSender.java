@@ -112,7 +112,7 @@ final class RequestSender {
                 operation.formatPath(request) + (query.isEmpty() ? "" : "?" + query),
                 request.body().isEmpty() ? "" : request.body().toString());
         String key = request.keyForm() == KeyForm.QUOTED_HEADER ? '"' + request.key() + '"' : request.key();
-        boolean keyed = operation.isCreation() || (operation == Operation.UPDATE_ACCOUNT && !key.isEmpty());
+        boolean keyed = operation.isCreation() || (operation.isUpdate() && !key.isEmpty());
         return keyed ? builder.header("Idempotency-Key", key) : builder;
     }
 }

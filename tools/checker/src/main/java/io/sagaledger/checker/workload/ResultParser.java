@@ -35,6 +35,7 @@ final class ResultParser {
             case GET_ACCRUED_FEES ->
                 Result.ofAccruedFees(
                         Json.MAPPER.readValue(text, AccruedFees.class).amount());
+            case UPDATE_PARTICIPANT -> Result.ofError("");
             case GET_POSITIONS -> parsePositions(text);
             case TRANSFER_GROUP, GET_TRANSFER_GROUP ->
                 Result.ofGroup(

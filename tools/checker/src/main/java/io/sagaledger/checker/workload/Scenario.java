@@ -30,6 +30,7 @@ final class Scenario {
     private static final int MAX_LEG_COUNT = 4;
     private static final int MAX_LEG_AMOUNT = 20;
     private static final int CUTS_PER_GROUP = 4;
+    private static final int POLLS_PER_TRANSFER = 4;
 
     record Leg(long payer, long payee, long amount) {}
 
@@ -38,6 +39,7 @@ final class Scenario {
     private final RecordingClient client;
     private final Setup setup;
     private final Random random;
+    private final SettlementReader settlements;
 
     Scenario(HttpApi api, HistoryFile history, RecordingClient client, Setup setup, long seed) {
         this.api = api;
@@ -45,11 +47,13 @@ final class Scenario {
         this.client = client;
         this.setup = setup;
         this.random = new Random(seed);
+        settlements = new SettlementReader(api, history, client, random);
     }
 
     void sendRequests() throws IOException, InterruptedException {
         List<TaskGroup.Task> weighted = new ArrayList<>();
         weighted.addAll(Collections.nCopies(30, this::runTransfer));
+        weighted.addAll(Collections.nCopies(6, this::observeTransfer));
         weighted.addAll(Collections.nCopies(25, () -> runHold(false)));
         weighted.addAll(Collections.nCopies(12, () -> runHold(true)));
         weighted.addAll(Collections.nCopies(6, () -> runGroup(createRandomLegs())));
@@ -86,6 +90,38 @@ final class Scenario {
                         sendOnce(createRefund(refund));
                     }
                 }
+            }
+        }
+    }
+
+    /** Polls one route that can reveal the settlement of a transfer in flight, and reads the payee directly after each answer. */
+    private void observeTransfer() throws InterruptedException {
+        List<Long> accounts =
+                new ArrayList<>(setup.selectOrdinaryAccounts(setup.closedGroup().listAccounts()));
+        accounts.removeIf(account -> Caller.getOwner(account) != Caller.PLAIN_BANK);
+        Collections.shuffle(accounts, random);
+        long payer = accounts.getFirst();
+        long payee = accounts.getLast();
+        Request transfer = createKeyedRequest(Operation.TRANSFER, payer, MAX_LEG_AMOUNT)
+                .withField("payer", payer)
+                .withField("payee", payee);
+        String consistency = random.nextBoolean() ? "local" : "confirmed";
+        Request poll = chooseElement(List.of(
+                transfer.withQuery("wait", "accepted"),
+                Request.createLookup(transfer.toScopedKey()).withQuery("consistency", consistency),
+                Request.create(Operation.GET_ACCOUNT, payer).withQuery("consistency", consistency),
+                Request.create(Operation.LIST_ENTRIES, payer)
+                        .withQuery("limit", 1)
+                        .withQuery("consistency", consistency),
+                Request.createCut(setup.listAccounts())));
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            tasks.startTask(() -> sendOnce(transfer));
+            for (int count = 0; count < POLLS_PER_TRANSFER; count++) {
+                tasks.startTask(() -> {
+                    Thread.sleep(random.nextInt(DEADLINE_RACE_MILLIS));
+                    sendOnce(poll);
+                    sendOnce(Request.create(Operation.GET_ACCOUNT, payee));
+                });
             }
         }
     }
@@ -332,13 +368,14 @@ final class Scenario {
 
     /** Reads directly after an acknowledgement, when a replica is most likely to be behind. */
     private void readEffects(Transfer transfer) throws InterruptedException {
-        switch (random.nextInt(5)) {
+        switch (random.nextInt(7)) {
             case 0 ->
                 sendOnce(
                         Request.create(Operation.GET_TRANSFER, transfer.payer()).withTransferId(transfer.id()));
             case 1 -> sendOnce(Request.createLookup(transfer.toScopedKey()));
             case 2 -> readAccount(transfer.payer());
             case 3 -> readAccount(transfer.hasCompleted() ? transfer.payee() : transfer.payer());
+            case 4, 5 -> settlements.readEffects(transfer);
             default -> readCut();
         }
     }

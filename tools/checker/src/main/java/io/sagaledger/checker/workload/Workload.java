@@ -2,15 +2,18 @@ package io.sagaledger.checker.workload;
 
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
+import io.sagaledger.checker.history.CreditRace;
 import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.Setup;
+import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -23,6 +26,8 @@ public final class Workload {
     }
 
     private static final int MAX_CONCURRENT_SCENARIOS = 600;
+    private static final int MAX_SPENDING_PAUSE_MILLIS = 200;
+    private static final int MAX_RACE_PAUSE_MILLIS = 3_000;
     private static final Duration DELIVERY_INTERVAL = Duration.ofSeconds(7);
     private static final Duration EVENT_POLL_INTERVAL = Duration.ofSeconds(1);
 
@@ -57,8 +62,11 @@ public final class Workload {
             List<EventFollower> followers = Stream.of(Caller.PLAIN_BANK, Caller.APPROVING_BANK)
                     .map(caller -> new EventFollower(api, client, caller, new Random(random.nextLong())))
                     .toList();
+            var racer = new CreditRacer(
+                    api, history, new Random(random.nextLong()), setup.selectClosedPayee() + 1, endpoint);
+            racer.createAccounts(provisioner);
             readEventsToEnd(followers);
-            runClients(setup, followers, faults, provisioner);
+            runClients(setup, followers, racer, faults, provisioner);
             if (options.delivery() != WorkloadOptions.Delivery.PUSH && puller.getMessageCount() == 0) {
                 history.appendEvent(new RunFailure("the approving bank pulled no message"));
             }
@@ -72,12 +80,16 @@ public final class Workload {
         }
     }
 
-    private void runClients(Setup setup, List<EventFollower> followers, FaultPhase faults, Provisioner provisioner) {
+    private void runClients(
+            Setup setup, List<EventFollower> followers, CreditRacer racer, FaultPhase faults, Provisioner provisioner) {
         try (TaskGroup tasks = new TaskGroup(history)) {
             if (options.delivery() == WorkloadOptions.Delivery.ALTERNATING) {
                 tasks.startTask(() -> alternateDelivery(provisioner));
             }
             tasks.startTask(() -> startScenarios(setup));
+            for (CreditRace.Kind kind : CreditRace.Kind.values()) {
+                tasks.startTask(() -> repeatRace(racer, kind));
+            }
             followers.forEach(follower -> tasks.startTask(() -> followEvents(follower)));
             tasks.startTask(() -> {
                 try {
@@ -108,6 +120,15 @@ public final class Workload {
         }
     }
 
+    private void repeatRace(CreditRacer racer, CreditRace.Kind kind) throws InterruptedException {
+        while (!stopped) {
+            racer.runRound(kind);
+            // Each restriction invalidates attestations, which most payments should have.
+            Thread.sleep(random.nextInt(
+                    kind == CreditRace.Kind.SPENDING ? MAX_SPENDING_PAUSE_MILLIS : MAX_RACE_PAUSE_MILLIS));
+        }
+    }
+
     private void alternateDelivery(Provisioner provisioner) throws InterruptedException {
         for (boolean pull = false; !stopped; pull = !pull) {
             Thread.sleep(DELIVERY_INTERVAL);
@@ -122,6 +143,10 @@ public final class Workload {
     private void followEvents(EventFollower follower) throws InterruptedException {
         while (!stopped) {
             follower.pollEvents();
+            Optional<Transfer> newest = follower.findNewestEvent();
+            if (newest.isPresent()) {
+                new SettlementReader(api, history, client, random).readEffects(newest.get());
+            }
             Thread.sleep(EVENT_POLL_INTERVAL);
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sagaledger.checker.history.ApprovalCall;
+import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.HistoryFile;
@@ -23,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +143,78 @@ class HistoryCheckerTest {
         assertViolation("P6: an account's sequence is below");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"GET_ACCOUNT", "UPDATE_ACCOUNT"})
+    void detectsMissingCreditAfterThePayerHasShownItsSettlement(Operation view) {
+        readPayeeBeforeCreditWithoutAcknowledgement();
+        addResponse(
+                Request.create(view, ForgedHistory.PAYER),
+                Result.ofAccounts(
+                        List.of(new Result.Account(ForgedHistory.PAYER, "open", 70, 0, 3, null, null, null))));
+
+        assertViolation("P6: an account's sequence is below");
+    }
+
+    @Test
+    void detectsMissingCreditAfterItsNotice() {
+        readPayeeBeforeCreditWithoutAcknowledgement();
+        history.events.add(new ApprovalCall(20 * Micros.PER_SECOND, "credited", "t1", 2, "s3", true, ""));
+
+        assertViolation("P6: an account's sequence is below");
+    }
+
+    @Test
+    void detectsCutThatCountsACreditWithoutWaitingForIt() {
+        readPayeeBeforeCreditWithoutAcknowledgement();
+        addCut(70, 130);
+
+        assertViolation("P6: a cut matches no current entry");
+    }
+
+    /** The read is at second 21, and is valid so far. */
+    private void readPayeeBeforeCreditWithoutAcknowledgement() {
+        history.removeCalls(Operation.TRANSFER, "s1");
+        history.addCall(REQUEST, "s1", 10, 504, PROBLEM);
+        history.addCall(
+                READ_PAYEE,
+                "s1",
+                21,
+                200,
+                Result.ofAccounts(
+                        List.of(new Result.Account(ForgedHistory.PAYEE, "open", 100, 0, 1, null, null, null))));
+        assertThat(history.formatViolations()).doesNotContain("P6:");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, false", "11, true"})
+    void detectsDeclineOfMoneyWhoseArrivalWasAcknowledged(long startSecond, boolean violates) {
+        var decline = new Transfer(
+                "t2",
+                "transfer",
+                "spend",
+                ForgedHistory.PAYEE,
+                ForgedHistory.PAYER,
+                130,
+                0,
+                "compensated",
+                0,
+                "insufficient_funds",
+                ForgedHistory.COMPLETED.deadline(),
+                null,
+                List.of(ForgedHistory.COMPLETED.findStep("check").orElseThrow()));
+        Request spending =
+                Request.create(Operation.TRANSFER, ForgedHistory.PAYEE).withKey("spend");
+        history.addCall(spending, "s2", startSecond, 504, PROBLEM);
+        history.addCall(
+                Request.createLookup(spending.toScopedKey()),
+                "s1",
+                ForgedHistory.FINAL_SECOND,
+                200,
+                ForgedHistory.wrapTransfer(decline));
+
+        assertThat(history.formatViolations().contains("P6: a decline misses")).isEqualTo(violates);
+    }
+
     @Test
     void detectsStaleTransfer() {
         addResponse(LOOKUP, ForgedHistory.CREDITING);
@@ -212,12 +286,22 @@ class HistoryCheckerTest {
 
     @Test
     void detectsFailedRequestOnlyOutsideTheFaultySite() {
-        history.events.add(new SiteFault("disk_hang", "s1", 15 * Micros.PER_SECOND, 30 * Micros.PER_SECOND));
+        history.events.add(new SiteFault("disk_hang", "s1", 0, 15 * Micros.PER_SECOND, 30 * Micros.PER_SECOND));
         history.addCall(REQUEST, "s1", 20, 503, PROBLEM);
         history.addCall(REQUEST, "s2", 40, 503, PROBLEM);
         assertThat(history.formatViolations()).doesNotContain("P12:");
         history.addCall(REQUEST, "s2", 20, 429, PROBLEM);
         assertViolation("P12: a request failed at another site");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, false", "14, true"})
+    void chargesAFailureToASiteFaultOnlyIfItsRequestStartedAfterThePreviousFault(long startSecond, boolean violates) {
+        long second = Micros.PER_SECOND;
+        history.events.add(new SiteFault("site_power_loss", "s1", 13 * second, 15 * second, 30 * second));
+        history.events.add(new Call(REQUEST, "s2", "s2n1", startSecond * second, 17 * second, 504, PROBLEM, false));
+
+        assertThat(history.formatViolations().contains("P12:")).isEqualTo(violates);
     }
 
     @Test
