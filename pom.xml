@@ -17,6 +17,7 @@
     <module>payments/model</module>
     <module>payments/ledger</module>
     <module>payments/settings</module>
+    <module>payments/iso20022</module>
     <module>payments/engine</module>
     <module>node/archive</module>
     <module>node/storage</module>

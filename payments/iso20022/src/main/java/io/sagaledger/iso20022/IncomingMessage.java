@@ -1,0 +1,22 @@
+package io.sagaledger.iso20022;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message that has no fault as a whole. The BICs are the sender's claims, and have 11 characters.
+ *
+ * @param transactions at least one, in document order; each has the class that belongs to {@code type}, or is an {@link InvalidTransaction}
+ */
+public record IncomingMessage(
+        MessageType type,
+        MessageReference reference,
+        @Nullable String senderBic,
+        @Nullable String receiverBic,
+        List<Transaction> transactions) {
+    public static final int MAX_TRANSACTION_COUNT = 1_000;
+
+    public IncomingMessage {
+        transactions = List.copyOf(transactions);
+    }
+}

@@ -1,0 +1,29 @@
+package io.sagaledger.iso20022;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identifiers of a payment.
+ *
+ * @param message the message that carried the payment
+ * @param clearingReference {@code ClrSysRef}, the id that the platform gave the payment
+ * @param debtorAgentBic the payer's bank, within which {@code txId} is unique
+ */
+public record PaymentReference(
+        @Nullable MessageReference message,
+        @Nullable String instructionId,
+        @Nullable String endToEndId,
+        @Nullable String txId,
+        @Nullable String uetr,
+        @Nullable String clearingReference,
+        @Nullable String debtorAgentBic) {
+
+    /** Returns the id for duplicate detection. {@code endToEndId} is unsuitable, because payers repeat it. */
+    public @Nullable String getTransactionId() {
+        return txId != null ? txId : uetr;
+    }
+
+    public PaymentReference withClearingReference(String value) {
+        return new PaymentReference(message, instructionId, endToEndId, txId, uetr, value, debtorAgentBic);
+    }
+}

@@ -1,0 +1,11 @@
+package io.sagaledger.iso20022;
+
+import org.jspecify.annotations.Nullable;
+
+/** A transaction of a camt.056. */
+public record RecallRequest(
+        PaymentReference payment,
+        @Nullable String recallId,
+        @Nullable Amount originalAmount,
+        @Nullable StatusReason reason)
+        implements Transaction {}
