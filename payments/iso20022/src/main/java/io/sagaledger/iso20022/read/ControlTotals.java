@@ -15,7 +15,7 @@ final class ControlTotals {
     static void checkTotals(XmlElement control, MessageLayout layout, List<XmlElement> transactions) {
         XmlElement count = control.getChild("NbOfTxs");
         BigDecimal declaredCount = SimpleTypes.parseDecimal(count.text.trim());
-        if (declaredCount == null || !declaredCount.equals(BigDecimal.valueOf(transactions.size()))) {
+        if (declaredCount == null || declaredCount.compareTo(BigDecimal.valueOf(transactions.size())) != 0) {
             throw count.createValueException(
                     ReasonCodes.INVALID_TRANSACTION_COUNT,
                     "differs from the " + transactions.size() + " transactions in the message");

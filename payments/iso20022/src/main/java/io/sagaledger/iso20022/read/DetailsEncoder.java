@@ -58,13 +58,10 @@ final class DetailsEncoder {
         ByteWriter output = buffers[depth];
         switch (type) {
             case Simple simple -> {
-                if (isLaterVersion
-                        && (element.firstChild != null
-                                || (simple.kind() == Kind.ENUMERATION
-                                        && !simple.validator().test(element.text.trim())))) {
+                String value = isLaterVersion ? findDowngradedValue(element, simple) : element.getValue(simple);
+                if (value == null) {
                     return false;
                 }
-                String value = element.getValue(simple);
                 output.writeByte(index);
                 if (simple.kind() == Kind.AMOUNT) {
                     if (element.currency == null
@@ -97,6 +94,18 @@ final class DetailsEncoder {
                             + " bytes for a transaction's parties and remittance");
         }
         return true;
+    }
+
+    /** Returns null for a code that the written version lacks. */
+    private static @Nullable String findDowngradedValue(XmlElement element, Simple type) {
+        if (type.kind() == Kind.ENUMERATION && !type.validator().test(element.getValue(SimpleTypes.EXTERNAL_CODE))) {
+            return null;
+        }
+        // Later versions wrap this date in an element that also has its type.
+        XmlElement source =
+                element.firstChild != null && element.name.equals("RltdDt") ? element.getChild("Dt") : element;
+        source.text = type.downgrader().apply(source.text);
+        return source.getValue(type);
     }
 
     private boolean encodeChildren(XmlElement parent, Complex type, int depth) {

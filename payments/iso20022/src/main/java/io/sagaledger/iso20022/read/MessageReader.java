@@ -65,7 +65,7 @@ public final class MessageReader {
             List<XmlElement> groups =
                     layout.groupName() == null ? List.of() : container.getChildren(layout.groupName());
             // With several original messages, each transaction must name its own.
-            XmlElement group = groups.size() == 1 ? groups.getFirst() : null;
+            XmlElement group = groups.size() == 1 ? XmlElement.checkSharedSize(groups.getFirst()) : null;
             List<XmlElement> children = container.getChildren(layout.transactionName());
             if (elements.size() + children.size() > IncomingMessage.MAX_TRANSACTION_COUNT) {
                 throw new InvalidElementException(

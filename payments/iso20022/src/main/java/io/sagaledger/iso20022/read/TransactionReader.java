@@ -31,8 +31,8 @@ final class TransactionReader {
         this.version = version;
         this.message = message;
         this.detailsEncoder = detailsEncoder;
-        this.groupPaymentType = body.findDescendant("GrpHdr", "PmtTpInf");
-        this.messageConfirmation = body.findDescendant("Sts", "Conf");
+        this.groupPaymentType = XmlElement.checkSharedSize(body.findDescendant("GrpHdr", "PmtTpInf"));
+        this.messageConfirmation = XmlElement.checkSharedSize(body.findDescendant("Sts", "Conf"));
     }
 
     /** {@code group} describes the original message, and supplies the status and the reason that {@code element} omits. */

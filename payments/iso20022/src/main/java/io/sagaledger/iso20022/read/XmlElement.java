@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** An element of a parsed message. Lookups by name see only children in the element's own namespace. */
 final class XmlElement {
     private static final int MAX_NAME_LENGTH = 40;
+    private static final int MAX_SHARED_SIZE = 8_192;
 
     final String namespace;
     final String name;
@@ -117,6 +118,25 @@ final class XmlElement {
             return step;
         }
         return parent.getPath() + "/" + step;
+    }
+
+    /** Returns {@code element}, which is read once per transaction. Without this limit, the time would grow with the product of both sizes. */
+    static @Nullable XmlElement checkSharedSize(@Nullable XmlElement element) {
+        if (element != null && element.measureSize() > MAX_SHARED_SIZE) {
+            throw new InvalidElementException(
+                    ReasonCodes.INVALID_FORMAT,
+                    element,
+                    "applies to all transactions, and exceeds " + MAX_SHARED_SIZE + " characters of names and text");
+        }
+        return element;
+    }
+
+    private int measureSize() {
+        int size = name.length() + text.length();
+        for (XmlElement child = firstChild; child != null; child = child.nextSibling) {
+            size += child.measureSize();
+        }
+        return size;
     }
 
     boolean isDocument() {

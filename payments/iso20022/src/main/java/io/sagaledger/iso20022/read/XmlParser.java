@@ -1,5 +1,7 @@
 package io.sagaledger.iso20022.read;
 
+import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.stax.WstxInputFactory;
 import io.sagaledger.iso20022.InvalidMessageException;
 import io.sagaledger.iso20022.ReasonCodes;
 import java.util.Objects;
@@ -9,32 +11,42 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.codehaus.stax2.XMLInputFactory2;
+import org.codehaus.stax2.io.Stax2ByteArraySource;
 import org.jspecify.annotations.Nullable;
 
 /** Parses bytes into {@link XmlElement}s within fixed limits. Not thread-safe. */
 final class XmlParser {
     static final int MAX_DEPTH = 32;
     static final int MAX_ELEMENT_COUNT = 500_000;
+    private static final int MAX_ATTRIBUTE_COUNT = 64;
     private static final int MAX_ERROR_LENGTH = 200;
 
-    private final XMLInputFactory2 factory = System.getProperty("aalto") != null
-            ? new com.fasterxml.aalto.stax.InputFactoryImpl()
-            : new com.ctc.wstx.stax.WstxInputFactory();
+    private XMLInputFactory2 factory = createFactory();
+    private NameCounter names = new NameCounter();
 
-    XmlParser() {
+    private static XMLInputFactory2 createFactory() {
+        XMLInputFactory2 factory = new WstxInputFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         // Joins text, CDATA sections and references, so that only comments and processing instructions divide a value.
         factory.setProperty(XMLInputFactory.IS_COALESCING, true);
         // Lazy parsing would report a syntax error as an unchecked exception of a getter.
         factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
+        // Includes namespace declarations, which each prefixed name searches linearly.
+        factory.setProperty(WstxInputProperties.P_MAX_ATTRIBUTES_PER_ELEMENT, MAX_ATTRIBUTE_COUNT);
+        return factory;
     }
 
     XmlElement parseDocument(byte[] bytes, int offset, int length) throws InvalidMessageException {
+        if (names.isTotalOverLimit()) {
+            // Discards the factory's table of names.
+            factory = createFactory();
+            names = new NameCounter();
+        }
+        names.startMessage();
         XMLStreamReader reader = null;
         try {
-            reader = factory.createXMLStreamReader(
-                    new org.codehaus.stax2.io.Stax2ByteArraySource(bytes, offset, length));
+            reader = factory.createXMLStreamReader(new Stax2ByteArraySource(bytes, offset, length));
             XmlElement root = readElements(reader);
             // Returns the reader's buffers and names to the factory.
             reader.close();
@@ -49,7 +61,7 @@ final class XmlParser {
         }
     }
 
-    private static XmlElement readElements(XMLStreamReader reader) throws XMLStreamException, InvalidMessageException {
+    private XmlElement readElements(XMLStreamReader reader) throws XMLStreamException, InvalidMessageException {
         XmlElement root = null;
         XmlElement current = null;
         // The last child of current, or null if it has none yet.
@@ -68,6 +80,7 @@ final class XmlParser {
                     throw createException(
                             reader.getLocation(), "the message has more than " + MAX_ELEMENT_COUNT + " elements");
                 }
+                names.addNamesOfElement(reader);
                 XmlElement element = new XmlElement(
                         Objects.requireNonNullElse(reader.getNamespaceURI(), ""), reader.getLocalName(), current);
                 if (reader.getAttributeCount() > 0) {
@@ -95,6 +108,13 @@ final class XmlParser {
                 text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
             } else if (event == XMLStreamConstants.DTD) {
                 throw createException(reader.getLocation(), "a DTD (DOCTYPE) is not allowed");
+            } else if (event == XMLStreamConstants.PROCESSING_INSTRUCTION) {
+                names.addName(reader.getPITarget());
+            }
+            if (names.isMessageOverLimit()) {
+                throw createException(
+                        reader.getLocation(),
+                        "the message has more than " + NameCounter.MAX_NAME_COUNT + " distinct names");
             }
         }
         if (root == null) {

@@ -2,6 +2,7 @@ package io.sagaledger.iso20022.schema;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The content that an element may have. */
 public sealed interface ElementType {
@@ -11,8 +12,18 @@ public sealed interface ElementType {
      * Text, with a {@code Ccy} attribute if {@code kind} is {@code AMOUNT}.
      *
      * @param description completes the error message "is not ..."
+     * @param downgrader converts a value that only a later version allows, and returns any other value unchanged
      */
-    record Simple(Kind kind, String description, Predicate<String> validator) implements ElementType {}
+    record Simple(Kind kind, String description, Predicate<String> validator, UnaryOperator<String> downgrader)
+            implements ElementType {
+        public Simple(Kind kind, String description, Predicate<String> validator) {
+            this(kind, description, validator, UnaryOperator.identity());
+        }
+
+        Simple withDowngrader(UnaryOperator<String> value) {
+            return new Simple(kind, description, validator, value);
+        }
+    }
 
     /** The children in order, or with {@code isChoice} exactly one of them. */
     record Complex(boolean isChoice, List<Child> children) implements ElementType {

@@ -15,9 +15,13 @@ import static io.sagaledger.iso20022.schema.SimpleTypes.COUNTRY;
 import static io.sagaledger.iso20022.schema.SimpleTypes.createEnumeration;
 import static io.sagaledger.iso20022.schema.SimpleTypes.createPattern;
 import static io.sagaledger.iso20022.schema.SimpleTypes.createText;
+import static io.sagaledger.iso20022.schema.SimpleTypes.createWidenedText;
 
 /** Parties and accounts in pacs.008.001.08. */
 final class PartyTypes {
+    private static final ElementType LOCATION_NAME = createWidenedText(35, 140);
+    private static final ElementType PARTY_ID = createGenericId(createWidenedText(35, 256));
+
     private static final ElementType ADDRESS_TYPE = choice(
             optional("Cd", createEnumeration("ADDR PBOX HOME BIZZ MLTO DLVY")),
             optional(
@@ -31,16 +35,16 @@ final class PartyTypes {
             optional("AdrTp", ADDRESS_TYPE),
             optional("Dept", TEXT_70),
             optional("SubDept", TEXT_70),
-            optional("StrtNm", TEXT_70),
+            optional("StrtNm", createWidenedText(70, 140)),
             optional("BldgNb", TEXT_16),
-            optional("BldgNm", TEXT_35),
+            optional("BldgNm", LOCATION_NAME),
             optional("Flr", TEXT_70),
             optional("PstBx", TEXT_16),
             optional("Room", TEXT_70),
             optional("PstCd", TEXT_16),
-            optional("TwnNm", TEXT_35),
-            optional("TwnLctnNm", TEXT_35),
-            optional("DstrctNm", TEXT_35),
+            optional("TwnNm", LOCATION_NAME),
+            optional("TwnLctnNm", LOCATION_NAME),
+            optional("DstrctNm", LOCATION_NAME),
             optional("CtrySubDvsn", TEXT_35),
             optional("Ctry", COUNTRY),
             repeated("AdrLine", TEXT_70, 7));
@@ -48,7 +52,7 @@ final class PartyTypes {
     private static final ElementType ORGANIZATION_ID = sequence(
             optional("AnyBIC", SimpleTypes.BIC),
             optional("LEI", createPattern("an LEI", "[A-Z0-9]{18}\\d\\d")),
-            repeated("Othr", createGenericId(TEXT_35)));
+            repeated("Othr", PARTY_ID));
 
     private static final ElementType BIRTH = sequence(
             required("BirthDt", SimpleTypes.DATE),
@@ -57,7 +61,7 @@ final class PartyTypes {
             required("CtryOfBirth", COUNTRY));
 
     private static final ElementType PERSON_ID =
-            sequence(optional("DtAndPlcOfBirth", BIRTH), repeated("Othr", createGenericId(TEXT_35)));
+            sequence(optional("DtAndPlcOfBirth", BIRTH), repeated("Othr", PARTY_ID));
 
     private static final ElementType PHONE =
             createPattern("a phone number such as +49-301234", "\\+\\d{1,3}-[-+()\\d]{1,30}");

@@ -69,7 +69,7 @@ final class RemittanceTypes {
             optional("Authstn", sequence(optional("Titl", TEXT_35), optional("Nm", TEXT_140))));
 
     private static final ElementType TAX_PERIOD = sequence(
-            optional("Yr", DATE),
+            optional("Yr", SimpleTypes.YEAR),
             optional(
                     "Tp",
                     createEnumeration(

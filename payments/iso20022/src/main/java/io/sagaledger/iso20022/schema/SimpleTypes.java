@@ -16,14 +16,17 @@ public final class SimpleTypes {
     public static final Simple OTHER_ACCOUNT_ID = createText(34);
     public static final Simple EXTERNAL_CODE =
             new Simple(Kind.TOKEN, "a code of 1 to 4 characters", text -> hasLength(text, 4));
-    public static final Simple UETR = createPattern(
-            "a UUID of version 4 in lower case", "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
-    public static final Simple BIC = createPattern("a BIC", "[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
-    public static final Simple IBAN = createPattern("an IBAN", "[A-Z]{2}\\d\\d[A-Za-z0-9]{1,30}");
+    public static final Simple UETR = new Simple(Kind.TOKEN, "a UUID of version 4 in lower case", Identifiers::isUetr);
+    public static final Simple BIC = new Simple(Kind.TOKEN, "a BIC", Identifiers::isBic);
+    public static final Simple IBAN = new Simple(Kind.TOKEN, "an IBAN", Identifiers::isIban);
     public static final Simple CURRENCY = createPattern("a currency code", "[A-Z]{3}");
     static final Simple COUNTRY = createPattern("a country code", "[A-Z]{2}");
     static final Simple BOOLEAN = createPattern("a boolean", "true|false|1|0");
     static final Simple DATE = createDate("a date", TIME_ZONE);
+    /** Later versions have a year instead of a date. */
+    static final Simple YEAR =
+            DATE.withDowngrader(text -> text.replaceFirst("^(\\d{4})" + TIME_ZONE + "$", "$1-01-01"));
+
     static final Simple DATE_TIME =
             createDate("a date and time", "T([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(\\.\\d{1,12})?" + TIME_ZONE);
     static final Simple INTEGER = createPattern("an integer of at most 18 digits", "[+-]?\\d{1,18}");
@@ -56,6 +59,14 @@ public final class SimpleTypes {
 
     public static Simple createText(int maxLength) {
         return new Simple(Kind.TEXT, "text of 1 to " + maxLength + " characters", text -> hasLength(text, maxLength));
+    }
+
+    /** Text that later versions allow up to {@code laterMaxLength}. A longer value than {@code maxLength} is truncated, and ends with "+". */
+    static Simple createWidenedText(int maxLength, int laterMaxLength) {
+        return createText(maxLength)
+                .withDowngrader(text -> hasLength(text, maxLength) || !hasLength(text, laterMaxLength)
+                        ? text
+                        : text.substring(0, text.offsetByCodePoints(0, maxLength - 1)) + "+");
     }
 
     static Simple createPattern(String description, String regex) {

@@ -1,5 +1,6 @@
 package io.sagaledger.iso20022.write;
 
+import com.ctc.wstx.stax.WstxOutputFactory;
 import io.sagaledger.iso20022.AccountId;
 import io.sagaledger.iso20022.Amount;
 import io.sagaledger.iso20022.MessageType;
@@ -25,9 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class XmlOutput {
     static final String NOT_PROVIDED = "NOTPROVIDED";
 
-    private static final XMLOutputFactory FACTORY = System.getProperty("aalto") != null
-            ? new com.fasterxml.aalto.stax.OutputFactoryImpl()
-            : new com.ctc.wstx.stax.WstxOutputFactory();
+    private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
     private static final Pattern ISO_REASON_CODE = Pattern.compile("[A-Z0-9]{4}");
 
