@@ -28,6 +28,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 ## API and clients
 
 - [HTTP gateway](gateway.md)
+- [The ISO 20022 codec](iso20022-codec.md)
 - [Event cursors that never skip](event-cursors.md)
 - [One event feed per node](event-feed.md)
 - [Statements by time, and exports](statements-and-exports.md)
