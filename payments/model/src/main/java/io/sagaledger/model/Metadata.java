@@ -46,14 +46,18 @@ public final class Metadata {
         return new ByteReader(encoded).readMap(ByteReader::readString);
     }
 
+    /** Returns a reader of the keys and values, which alternate in key order. Each is its length and its UTF-8. */
+    public ByteReader createStringReader() {
+        ByteReader reader = new ByteReader(encoded);
+        reader.readCount();
+        return reader;
+    }
+
     /** Returns an upper bound of the bytes that the pairs take in JSON, which is 0 if there are none. */
     public int estimateJsonBytes() {
-        if (isEmpty()) {
-            return 0;
-        }
-        ByteReader reader = new ByteReader(encoded);
+        ByteReader reader = createStringReader();
         int total = 0;
-        for (int stringCount = 2 * reader.readCount(); stringCount > 0; stringCount--) {
+        while (reader.hasRemaining()) {
             total += JSON_BYTES_PER_STRING;
             for (int index = reader.skipBytes(reader.readVarInt()); index < reader.getPosition(); index++) {
                 total += countJsonBytes(encoded[index] & 0xFF);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final int MAX_ELEMENT_COUNT = CreateTransferGroup.MAX_LEG_COUNT;
+    private static final int JSON_ESCAPE_BYTES = 6;
     private static final Members ROOT_MEMBERS = Members.of(null);
 
     /** Null for a field that is not an object. */
@@ -214,7 +215,9 @@ public final class FieldParser {
             }
         }
         Metadata metadata = Metadata.of(pairs);
-        if (metadata.estimateJsonBytes() > Metadata.MAX_JSON_BYTES) {
+        // A byte takes at most 6 as JSON, and the punctuation of a pair as many.
+        if (JSON_ESCAPE_BYTES * (byteCount + pairs.size()) > Metadata.MAX_JSON_BYTES
+                && metadata.estimateJsonBytes() > Metadata.MAX_JSON_BYTES) {
             throw Fields.createViolation(
                     Field.METADATA,
                     "must have at most " + Metadata.MAX_JSON_BYTES + " bytes as JSON, with its quotes and escapes");

@@ -2,9 +2,11 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.json.ByteSearch;
+import io.sagaledger.json.Decimals;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
@@ -12,7 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,22 +26,26 @@ public final class JsonOutput {
 
     private static final JsonFactory FACTORY = new JsonFactory().setRootValueSeparator(null);
     static final byte[] NULL_LITERAL = encodeTemplate("null");
-    private static final byte[] LINE_FEED = encodeTemplate("\n");
-    private static final int PENDING_CAPACITY_BYTES = 4 << 10;
+    private static final byte[] START_OBJECT = encodeTemplate("{");
+    private static final byte[] COLON = encodeTemplate(":");
+    private static final byte[] COMMA = encodeTemplate(",");
+
+    private static final int INITIAL_CAPACITY_BYTES = 1 << 10;
+
+    /** A larger array is released after its line. */
+    private static final int RETAINED_CAPACITY_BYTES = 16 << 10;
 
     /** Bounds a number, a time, a UUID and a transfer id, with their quotes. */
     private static final int MAX_SCALAR_BYTES = 64;
 
-    private static final int MAX_PLAIN_STRING_LENGTH = 256;
-
     private final ParticipantNames participantNames;
     private final TimestampFormatter timestampFormatter = new TimestampFormatter();
 
-    /** The end of the current line, which {@code target} has not received yet. */
-    private final byte[] pending = new byte[PENDING_CAPACITY_BYTES];
+    /** The current line. */
+    private byte[] pending = new byte[INITIAL_CAPACITY_BYTES];
 
     private int pendingLength;
-    private ByteBuf target = Unpooled.EMPTY_BUFFER;
+
     private JsonGenerator generator = createGenerator();
 
     /** Writes one JSON value. */
@@ -70,24 +76,23 @@ public final class JsonOutput {
 
     /** Appends a value and a line feed to {@code buffer}, or nothing if {@code writer} throws. */
     public void appendLine(ByteBuf buffer, ValueWriter writer) {
-        int startIndex = buffer.writerIndex();
-        target = buffer;
         try {
             writer.writeValue(this);
-            writeTemplate(LINE_FEED);
-            flushPending();
+            ensureCapacity(1);
+            pending[pendingLength] = '\n';
+            buffer.writeBytes(pending, 0, pendingLength + 1);
         } catch (IOException | RuntimeException exception) {
-            buffer.writerIndex(startIndex);
-            pendingLength = 0;
             generator = createGenerator();
             throw new IllegalStateException("cannot write a JSON response", exception);
         } finally {
-            target = Unpooled.EMPTY_BUFFER;
+            pendingLength = 0;
+            if (pending.length > RETAINED_CAPACITY_BYTES) {
+                pending = new byte[RETAINED_CAPACITY_BYTES];
+            }
         }
     }
 
     public void writeWithGenerator(GeneratorWriter writer) throws IOException {
-        flushPending();
         writer.writeValue(generator);
         generator.flush();
     }
@@ -97,11 +102,12 @@ public final class JsonOutput {
     }
 
     public void writeNumber(byte[] prefix, long value) {
-        pendingLength = NumberOutput.outputLong(value, pending, startValue(prefix, MAX_SCALAR_BYTES));
+        int start = startValue(prefix, MAX_SCALAR_BYTES);
+        pendingLength = Decimals.formatLong(value, pending, start);
     }
 
     public void writeString(byte[] prefix, @Nullable String value) throws IOException {
-        int start = startValue(prefix, MAX_PLAIN_STRING_LENGTH + 2);
+        int start = startValue(prefix, value == null ? 0 : value.length() + 2);
         if (value == null) {
             writeTemplate(NULL_LITERAL);
         } else if (tryCopyPlainText(value, start + 1)) {
@@ -111,15 +117,32 @@ public final class JsonOutput {
         }
     }
 
-    public void writeStringMap(byte[] prefix, Map<String, String> pairs) throws IOException {
+    /** Writes the string whose valid UTF-8 is in {@code text[start, start + length)}. */
+    public void writeUtf8(byte[] prefix, byte[] text, int start, int length) throws IOException {
+        int contentStart = startValue(prefix, length + 2 + ByteSearch.PADDING_BYTES) + 1;
+        int contentEnd = contentStart + length;
+        System.arraycopy(text, start, pending, contentStart, length);
+        pending[contentEnd] = '"';
+        if (ByteSearch.findSpecialByte(pending, contentStart) == contentEnd) {
+            addQuotes(contentEnd);
+        } else {
+            writeWithGenerator(json -> json.writeString(new String(text, start, length, StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** Writes {@code metadata}, which must not be empty. */
+    public void writeMetadata(byte[] prefix, Metadata metadata) throws IOException {
         writeTemplate(prefix);
-        writeWithGenerator(json -> {
-            json.writeStartObject();
-            for (Map.Entry<String, String> pair : pairs.entrySet()) {
-                json.writeStringField(pair.getKey(), pair.getValue());
-            }
-            json.writeEndObject();
-        });
+        ByteReader strings = metadata.createStringReader();
+        for (int index = 0; strings.hasRemaining(); index++) {
+            int length = strings.readVarInt();
+            writeUtf8(
+                    index == 0 ? START_OBJECT : index % 2 == 0 ? COMMA : COLON,
+                    strings.getArray(),
+                    strings.skipBytes(length),
+                    length);
+        }
+        writeTemplate(END_OBJECT);
     }
 
     public void writeParticipant(byte[] prefix, int participantId) {
@@ -131,7 +154,8 @@ public final class JsonOutput {
         if (key == null || key.text() != null) {
             writeString(prefix, key == null ? null : key.text());
         } else {
-            addQuotes(key.formatUuid(pending, startValue(prefix, MAX_SCALAR_BYTES) + 1));
+            int start = startValue(prefix, MAX_SCALAR_BYTES);
+            addQuotes(key.formatUuid(pending, start + 1));
         }
     }
 
@@ -145,14 +169,13 @@ public final class JsonOutput {
     }
 
     public void writeTime(byte[] prefix, long epochMillis) {
-        addQuotes(timestampFormatter.formatTimestamp(epochMillis, pending, startValue(prefix, MAX_SCALAR_BYTES) + 1));
+        int start = startValue(prefix, MAX_SCALAR_BYTES);
+        addQuotes(timestampFormatter.formatTimestamp(epochMillis, pending, start + 1));
     }
 
     /** Writes {@code prefix}, and returns the index in {@code pending} after it, at which {@code maxValueBytes} are free. */
     private int startValue(byte[] prefix, int maxValueBytes) {
-        if (pendingLength + prefix.length + maxValueBytes > PENDING_CAPACITY_BYTES) {
-            flushPending();
-        }
+        ensureCapacity(prefix.length + maxValueBytes);
         System.arraycopy(prefix, 0, pending, pendingLength, prefix.length);
         pendingLength += prefix.length;
         return pendingLength;
@@ -165,11 +188,9 @@ public final class JsonOutput {
         pendingLength = contentEnd + 1;
     }
 
-    /** Returns false unless {@code text} is short, and consists of printable ASCII characters that need no escape. */
+    /** Returns false unless {@code text} consists of printable ASCII characters that need no escape. */
     private boolean tryCopyPlainText(String text, int start) {
-        if (text.length() > MAX_PLAIN_STRING_LENGTH) {
-            return false;
-        }
+
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
             if (character < ' ' || character > '~' || character == '"' || character == '\\') {
@@ -180,9 +201,10 @@ public final class JsonOutput {
         return true;
     }
 
-    private void flushPending() {
-        target.writeBytes(pending, 0, pendingLength);
-        pendingLength = 0;
+    private void ensureCapacity(int addedBytes) {
+        if (addedBytes > pending.length - pendingLength) {
+            pending = Arrays.copyOf(pending, Math.max(2 * pending.length, pendingLength + addedBytes));
+        }
     }
 
     private JsonGenerator createGenerator() {
@@ -190,12 +212,15 @@ public final class JsonOutput {
             return FACTORY.createGenerator(new OutputStream() {
                 @Override
                 public void write(int value) {
-                    target.writeByte(value);
+                    ensureCapacity(1);
+                    pending[pendingLength++] = (byte) value;
                 }
 
                 @Override
                 public void write(byte[] bytes, int offset, int length) {
-                    target.writeBytes(bytes, offset, length);
+                    ensureCapacity(length);
+                    System.arraycopy(bytes, offset, pending, pendingLength, length);
+                    pendingLength += length;
                 }
             });
         } catch (IOException exception) {

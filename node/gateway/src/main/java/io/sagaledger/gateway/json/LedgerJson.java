@@ -139,7 +139,7 @@ public final class LedgerJson {
             output.writeString(REFERENCE, transfer.reference());
         }
         if (!transfer.metadata().isEmpty()) {
-            output.writeStringMap(METADATA, transfer.metadata().toMap());
+            output.writeMetadata(METADATA, transfer.metadata());
         }
         if (transfer.attributes().voidable()) {
             output.writeTemplate(VOIDABLE);

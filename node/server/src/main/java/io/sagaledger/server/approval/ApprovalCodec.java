@@ -107,7 +107,7 @@ final class ApprovalCodec implements LineEncoder {
         if (details.attributes().metadata().isEmpty()) {
             output.writeTemplate(NO_METADATA);
         } else {
-            output.writeStringMap(METADATA, details.attributes().metadata().toMap());
+            output.writeMetadata(METADATA, details.attributes().metadata());
         }
         if (role == ApprovalRole.PAYER) {
             output.writeKey(KEY, details.key());
