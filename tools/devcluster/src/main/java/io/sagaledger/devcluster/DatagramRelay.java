@@ -1,5 +1,6 @@
 package io.sagaledger.devcluster;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
@@ -15,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Forwards each datagram over its {@link ProxiedLink} to the peer port of the node that its header names. */
-final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
-    /** Due datagrams are sent at this interval, so that one wakeup and one system call serve many. */
-    private static final long TIMER_RESOLUTION_NANOS = 1_000_000;
+final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> implements PollingLoop.DelayQueue {
+    /** Datagrams are read and sent at this interval, so that one wakeup and one system call serve many. */
+    private static final long TICK_NANOS = 1_000_000;
 
     private static final long ADDRESS_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -27,13 +28,17 @@ final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
     private final PriorityQueue<DelayedDatagram> delayedDatagrams = new PriorityQueue<>(
             Comparator.comparingLong(DelayedDatagram::dueNanos).thenComparingLong(DelayedDatagram::sequence));
 
+    private final Channel channel;
+    private final PollingLoop loop;
     private final ProxiedLinks links;
     private final Supplier<Map<Integer, String>> nodesByPeerPort;
     private final Map<String, InetSocketAddress> addressesByNode = new HashMap<>();
     private long receivedCount;
     private long addressExpiryNanos = System.nanoTime();
 
-    DatagramRelay(ProxiedLinks links, Supplier<Map<Integer, String>> nodesByPeerPort) {
+    DatagramRelay(Channel channel, ProxiedLinks links, Supplier<Map<Integer, String>> nodesByPeerPort) {
+        this.channel = channel;
+        loop = new PollingLoop(channel.eventLoop(), TICK_NANOS);
         this.links = links;
         this.nodesByPeerPort = nodesByPeerPort;
     }
@@ -56,21 +61,19 @@ final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
             // A copy, because the datagram is a slice of the large buffer of one read.
             var forwarded = new DatagramPacket(datagram.content().copy(), destination);
             delayedDatagrams.add(new DelayedDatagram(dueNanos, receivedCount++, forwarded));
+            if (delayedDatagrams.size() == 1) {
+                loop.activateQueue(this);
+            }
         }
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        var _ = context.executor()
-                .scheduleAtFixedRate(() -> sendDueDatagrams(context), 0, TIMER_RESOLUTION_NANOS, TimeUnit.NANOSECONDS);
-    }
-
-    private void sendDueDatagrams(ChannelHandlerContext context) {
-        long nowNanos = System.nanoTime();
+    public boolean deliverDueData(long nowNanos) {
         while (!delayedDatagrams.isEmpty() && delayedDatagrams.element().dueNanos() <= nowNanos) {
-            var _ = context.write(delayedDatagrams.remove().datagram());
+            var _ = channel.write(delayedDatagrams.remove().datagram());
         }
-        context.flush();
+        channel.flush();
+        return !delayedDatagrams.isEmpty();
     }
 
     private void refreshAddresses(long nowNanos) {

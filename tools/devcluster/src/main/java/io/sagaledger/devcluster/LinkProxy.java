@@ -23,6 +23,8 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.EventExecutor;
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,7 +32,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -44,26 +48,33 @@ public final class LinkProxy implements AutoCloseable {
     static final String CONDITION_PATH = "/condition";
 
     /** A delay starts when the proxy reads the bytes, so polling at intervals can only lengthen it. */
-    private static final long STREAM_POLL_INTERVAL_NANOS = 400_000;
+    private static final long STREAM_TICK_NANOS = 500_000;
 
-    private static final long DATAGRAM_POLL_INTERVAL_NANOS = 1_000_000;
+    /** Each thread wakes up at every tick, so there are no more than the traffic needs. */
+    private static final int NODES_PER_THREAD = 8;
+
     private static final int MAX_CONTROL_BYTES = 1 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     private final ProxiedLinks links;
     private final Supplier<Map<Integer, String>> nodesByPeerPort;
     private final EventLoopGroup eventLoops;
+    private final Map<EventExecutor, PollingLoop> pollingLoops = new HashMap<>();
 
     /** Separate, so that heartbeats do not wait for busy connections. */
     private final EventLoopGroup relayLoops;
 
     private final Channel listener;
 
-    LinkProxy(int port, NetworkProfile network, Supplier<Map<Integer, String>> nodesByPeerPort) {
+    LinkProxy(int port, NetworkProfile network, int nodeCount, Supplier<Map<Integer, String>> nodesByPeerPort) {
         links = new ProxiedLinks(network);
         this.nodesByPeerPort = nodesByPeerPort;
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
-        eventLoops = EventLoops.createGroup("link-proxy", threadCount, () -> STREAM_POLL_INTERVAL_NANOS);
+        int threadCount = Math.clamp(
+                Math.min(Runtime.getRuntime().availableProcessors() / 6, Math.ceilDiv(nodeCount, NODES_PER_THREAD)),
+                1,
+                4);
+        eventLoops = EventLoops.createGroup("link-proxy", threadCount);
+        eventLoops.forEach(eventLoop -> pollingLoops.put(eventLoop, new PollingLoop(eventLoop, STREAM_TICK_NANOS)));
         listener = new ServerBootstrap()
                 .group(eventLoops)
                 .channelFactory(EventLoops.createListenerFactory())
@@ -82,11 +93,16 @@ public final class LinkProxy implements AutoCloseable {
                 .channel();
         // The kernel assigns each sender to one of the sockets, so a link's datagrams keep their order.
         int relayCount = Epoll.isAvailable() ? Math.ceilDiv(threadCount, 2) : 1;
-        relayLoops = EventLoops.createGroup("datagram-relay", relayCount, () -> DATAGRAM_POLL_INTERVAL_NANOS);
+        relayLoops = EventLoops.createGroup("datagram-relay", relayCount);
         for (int index = 0; index < relayCount; index++) {
             EventLoops.createDatagramBootstrap(relayLoops)
                     .option(UnixChannelOption.SO_REUSEPORT, relayCount > 1 ? true : null)
-                    .handler(new DatagramRelay(links, nodesByPeerPort))
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            channel.pipeline().addLast(new DatagramRelay(channel, links, nodesByPeerPort));
+                        }
+                    })
                     .bind(listener.localAddress())
                     .syncUninterruptibly();
         }
@@ -97,7 +113,11 @@ public final class LinkProxy implements AutoCloseable {
         Path directory = Path.of(arguments[0]);
         ClusterOptions options = ClusterOptions.readFrom(directory);
         PeerPorts ports = new PeerPorts(directory);
-        try (LinkProxy proxy = new LinkProxy(options.getProxyPort(), options.network(), ports::getNodesByPort)) {
+        try (LinkProxy proxy = new LinkProxy(
+                options.getProxyPort(),
+                options.network(),
+                NodeIds.SITE_COUNT * options.nodesPerSite(),
+                ports::getNodesByPort)) {
             proxy.listener.closeFuture().syncUninterruptibly();
         }
     }
@@ -145,7 +165,8 @@ public final class LinkProxy implements AutoCloseable {
     }
 
     private void addPipe(Channel source, Channel target, Link link, int maxSegmentBytes) {
-        source.pipeline().addLast(new DelayedPipe(target, links.getLink(link), maxSegmentBytes));
+        PollingLoop loop = Objects.requireNonNull(pollingLoops.get(source.eventLoop()));
+        source.pipeline().addLast(new DelayedPipe(loop, source, target, links.getLink(link), maxSegmentBytes));
         source.config()
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))

@@ -33,7 +33,7 @@ class LinkProxyTest {
     @BeforeEach
     void startProxy() throws IOException {
         peerListener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        proxy = new LinkProxy(0, NetworkProfile.WAN, () -> Map.of(0, "s1n1", peerListener.getLocalPort(), "s5n1"));
+        proxy = new LinkProxy(0, NetworkProfile.WAN, 2, () -> Map.of(0, "s1n1", peerListener.getLocalPort(), "s5n1"));
         dialer = new Socket(InetAddress.getLoopbackAddress(), proxy.getPort());
         dialer.setSoTimeout(READ_TIMEOUT_MILLIS);
     }

@@ -36,7 +36,7 @@ class ProxiedTransportTest {
 
     private final Map<Integer, String> nodesByPort = new ConcurrentHashMap<>();
     private final BlockingQueue<Integer> deliveredFrameNumbers = new LinkedBlockingQueue<>();
-    private final LinkProxy proxy = new LinkProxy(0, NetworkProfile.WAN, () -> nodesByPort);
+    private final LinkProxy proxy = new LinkProxy(0, NetworkProfile.WAN, 2, () -> nodesByPort);
     private PeerTransport dialer;
     private PeerTransport acceptor;
     private InetSocketAddress acceptorAddress;
