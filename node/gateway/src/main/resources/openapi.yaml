@@ -14,6 +14,7 @@ tags:
   - name: accounts
   - name: transfers
   - name: streams
+  - name: windows
   - name: operator
   - name: cluster
   - name: node
@@ -149,6 +150,49 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Positions'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/windows:
+    get:
+      operationId: listWindows
+      tags: [windows]
+      summary: List the settlement windows, newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 250, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page, without positions. The first page starts with the open window.
+          content: {application/json: {schema: {$ref: '#/components/schemas/WindowPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/windows/{id}:
+    get:
+      operationId: getWindow
+      tags: [windows]
+      summary: Read a settlement window, with its positions if it is closed
+      description: A participant gets its own positions, and the operator those of all participants.
+      parameters:
+        - $ref: '#/components/parameters/WindowId'
+        - {name: participant, in: query, description: Only this participant's., schema: {$ref: '#/components/schemas/ParticipantName'}}
+      responses:
+        '200':
+          description: The window.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Window'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/windows/{id}/close:
+    post:
+      operationId: closeWindow
+      tags: [windows]
+      summary: Close a settlement window and open the next (operator)
+      description: Payments continue meanwhile. It answers once the window is closed, and a repetition has no further effect.
+      parameters:
+        - $ref: '#/components/parameters/WindowId'
+      responses:
+        '200':
+          description: The closed window with its positions.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Window'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/export/transfers:
     get:
       operationId: exportTransfers
@@ -163,6 +207,7 @@ paths:
         - $ref: '#/components/parameters/To'
         - $ref: '#/components/parameters/ExportParticipant'
         - {name: account, in: query, description: The payer or payee., schema: {$ref: '#/components/schemas/AccountId'}}
+        - $ref: '#/components/parameters/ExportWindow'
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
       responses:
@@ -201,6 +246,7 @@ paths:
         - $ref: '#/components/parameters/From'
         - $ref: '#/components/parameters/To'
         - $ref: '#/components/parameters/ExportParticipant'
+        - $ref: '#/components/parameters/ExportWindow'
         - {name: details, in: query, description: 'Looks up every counterparty, fee and reference.', schema: {type: boolean, default: false}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
@@ -1197,6 +1243,12 @@ components:
     From: {name: from, in: query, description: The first time of the range., schema: {type: string, format: date-time}}
     To: {name: to, in: query, description: The first time after the range., schema: {type: string, format: date-time}}
     ExportShard: {name: shard, in: query, required: true, schema: {type: integer, minimum: 0}}
+    ExportWindow:
+      name: window
+      in: query
+      description: Only the rows of this settlement window. They are complete once it is closed. Repeat it with each cursor.
+      schema: {$ref: '#/components/schemas/WindowId'}
+    WindowId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/WindowId'}}
     ExportParticipant:
       name: participant
       in: query
@@ -1510,6 +1562,40 @@ components:
         received: {$ref: '#/components/schemas/Total'}
         fees: {$ref: '#/components/schemas/Total'}
         net: {$ref: '#/components/schemas/Total'}
+    WindowId: {type: integer, format: int32, minimum: 1, description: A settlement window.}
+    Window:
+      type: object
+      additionalProperties: false
+      required: [id, state, opened_at, cutoff_at, closed_at, recovered]
+      properties:
+        id: {$ref: '#/components/schemas/WindowId'}
+        state: {type: string, enum: [open, closing, closed]}
+        opened_at: {type: string, format: date-time}
+        cutoff_at: {type: string, format: date-time, nullable: true, description: When the next window opened.}
+        closed_at: {type: string, format: date-time, nullable: true, description: When the positions became final.}
+        recovered: {type: boolean, description: A restore or a forced recovery may have removed or moved some of its payments.}
+        positions: {type: array, items: {$ref: '#/components/schemas/WindowPosition'}}
+        truncated: {type: boolean, description: 'Replaces positions, if retention has deleted them.'}
+    WindowPosition:
+      type: object
+      additionalProperties: false
+      required: [participant, currency, sent, received, fees, net, sent_count, received_count]
+      properties:
+        participant: {type: string, nullable: true, description: Null for the operator's own accounts.}
+        currency: {$ref: '#/components/schemas/Currency'}
+        sent: {$ref: '#/components/schemas/Total'}
+        received: {$ref: '#/components/schemas/Total'}
+        fees: {$ref: '#/components/schemas/Total'}
+        net: {$ref: '#/components/schemas/Total'}
+        sent_count: {type: integer, format: int64}
+        received_count: {type: integer, format: int64}
+    WindowPage:
+      type: object
+      additionalProperties: false
+      required: [windows, next_cursor]
+      properties:
+        windows: {type: array, items: {$ref: '#/components/schemas/Window'}}
+        next_cursor: {type: string, nullable: true}
     Total: {type: number, multipleOf: 1, description: An exact sum of minor units. It can exceed 64 bits.}
     Entry:
       type: object
@@ -1524,6 +1610,7 @@ components:
         balance: {$ref: '#/components/schemas/Balance'}
         held: {$ref: '#/components/schemas/Balance'}
         time: {type: string, format: date-time}
+        window: {type: integer, format: int32, description: 'The settlement window: that of the transfer for a credit or settle entry. Absent before 0.5.0.'}
         counterparty: {type: integer, format: int64, nullable: true, description: The other account of the transfer.}
         fee:
           type: integer
@@ -1726,6 +1813,7 @@ components:
         refund_of: {type: string, description: The id of the refunded transfer.}
         group_id: {type: string, description: The group of which this is a leg. Shown like key.}
         leg: {type: integer, description: 'The index in that group, from 0.'}
+        window: {type: integer, format: int32, description: The settlement window of a transfer that completed under 0.5.0 or later.}
         steps: {type: array, items: {$ref: '#/components/schemas/Step'}}
     TransferGroup:
       type: object
@@ -1789,6 +1877,9 @@ components:
             - withdraw
             - list_entries
             - get_positions
+            - list_windows
+            - get_window
+            - close_window
             - get_usage
             - export_transfers
             - export_entries
@@ -1853,6 +1944,7 @@ components:
         to: {type: string, format: date-time}
         shard: {type: integer}
         details: {type: boolean}
+        window: {$ref: '#/components/schemas/WindowId'}
         limit: {type: integer}
         cursor: {type: string}
         stream: {type: string}
@@ -1897,6 +1989,8 @@ components:
         - $ref: '#/components/schemas/AccountList'
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
+        - $ref: '#/components/schemas/Window'
+        - $ref: '#/components/schemas/WindowPage'
         - $ref: '#/components/schemas/UsageList'
         - $ref: '#/components/schemas/ExportPage'
         - $ref: '#/components/schemas/Currencies'
@@ -2353,6 +2447,7 @@ components:
             - transfer_not_found
             - participant_not_found
             - token_not_found
+            - window_not_found
             - route_not_found
             - method_not_allowed
             - account_exists

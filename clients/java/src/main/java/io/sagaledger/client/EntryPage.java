@@ -10,6 +10,7 @@ public record EntryPage(
     /**
      * One change of the account, with the balances after it.
      *
+     * @param window the settlement window, which is that of the transfer for a credit or settle entry
      * @param counterparty the other account of the transfer, if it has one
      * @param fee the part of {@code amount} that is a fee, or null if the transfer was not read
      */
@@ -21,6 +22,7 @@ public record EntryPage(
             long balance,
             long held,
             String time,
+            @Nullable Integer window,
             @JsonInclude @Nullable Long counterparty,
             @JsonInclude @Nullable Long fee,
             @JsonInclude @Nullable String reference) {}

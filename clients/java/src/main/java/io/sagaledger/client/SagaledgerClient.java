@@ -96,6 +96,27 @@ public final class SagaledgerClient implements AutoCloseable {
                 createLine("get_positions").put("participant", participant), Operation.Kind.READ, Positions.class);
     }
 
+    /** Lists up to {@code limit} settlement windows, at most 250. The first page has no {@code cursor}, and starts with the open window. */
+    public CompletableFuture<Window.Page> listWindows(int limit, @Nullable String cursor) {
+        return submitLine(
+                createLine("list_windows").put("limit", limit).put("cursor", cursor),
+                Operation.Kind.READ,
+                Window.Page.class);
+    }
+
+    /** Reads a window with the positions of {@code participant}, or all that the caller may see if it is null. */
+    public CompletableFuture<Window> getWindow(int id, @Nullable String participant) {
+        return submitLine(
+                createLine("get_window").put("id", id).put("participant", participant),
+                Operation.Kind.READ,
+                Window.class);
+    }
+
+    /** Opens the next window unless {@code id} is already closing or closed, and completes once it is closed. */
+    public CompletableFuture<Window> closeWindow(int id) {
+        return submitWrite(createLine("close_window").put("id", id), Window.class);
+    }
+
     public CompletableFuture<Account> setAccountStatus(long id, Account.Status status) {
         return updateAccount(id, "status", status, null);
     }

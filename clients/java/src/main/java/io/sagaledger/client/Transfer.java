@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
  * @param refundOf the id of the transfer that a refund returns
  * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}
+ * @param window the settlement window, once the transfer has completed
  */
 public record Transfer(
         String id,
@@ -47,6 +48,7 @@ public record Transfer(
         @Nullable String refundOf,
         @Nullable String groupId,
         @Nullable Integer leg,
+        @Nullable Integer window,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Step> steps) {
     public enum State {
         @JsonProperty("approving")

@@ -68,6 +68,9 @@ class OpenApiCoverageTest {
                 client -> client.setAccountStatus(1, Account.Status.OPEN, 2),
                 client -> client.setAccountLimits(1, LIMITS));
         addCalls("getPositions", client -> client.getPositions("bank"));
+        addCalls("listWindows", client -> client.listWindows(1, "cursor"));
+        addCalls("getWindow", client -> client.getWindow(1, "bank"));
+        addCalls("closeWindow", client -> client.closeWindow(1));
         addCalls("getUsage", SagaledgerClient::getUsage);
         addCalls("listCurrencies", client -> client.withLocalReads().listCurrencies());
         addCalls("registerCurrency", client -> client.registerCurrency("PTS"));
@@ -81,8 +84,10 @@ class OpenApiCoverageTest {
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, RANGE, 2, "cursor"));
         addCalls(
                 "exportTransfers",
-                client -> client.exportTransfers(new ExportQuery(0, RANGE, "bank", 2, "cursor"), 1L));
-        addCalls("exportEntries", client -> client.exportEntries(new ExportQuery(0, RANGE, "bank", 2, "cursor"), true));
+                client -> client.exportTransfers(new ExportQuery(0, RANGE, "bank", 2, "cursor", 3), 1L));
+        addCalls(
+                "exportEntries",
+                client -> client.exportEntries(new ExportQuery(0, RANGE, "bank", 2, "cursor", 3), true));
         addCalls("createTransfer", client -> client.createTransfer(TRANSFER), client -> client.startTransfer(TRANSFER));
         addCalls(
                 "createHold",

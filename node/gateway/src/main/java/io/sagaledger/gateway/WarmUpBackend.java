@@ -65,7 +65,8 @@ final class WarmUpBackend implements Backend {
                 null,
                 List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)),
                 TransferAttributes.NONE,
-                false);
+                false,
+                1);
     }
 
     @Override

@@ -146,7 +146,8 @@ class FakeBackend implements Backend {
                 null,
                 STEPS,
                 TransferAttributes.NONE,
-                false);
+                false,
+                0);
     }
 
     static Response.Transfer createCompletedTransfer(String key) {
@@ -210,9 +211,9 @@ class FakeBackend implements Backend {
             case ListEntries _ ->
                 new Response.EntryPage(
                         List.of(
-                                new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS)
+                                new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS, 0)
                                         .withDetails(new AccountEntry.Details(2, 1, "reference")),
-                                new AccountEntry(1, null, AccountEntry.Type.OPENING, 100, 100, 0, TIME_MILLIS)),
+                                new AccountEntry(1, null, AccountEntry.Type.OPENING, 100, 100, 0, TIME_MILLIS, 0)),
                         42,
                         false);
             case Request.ForAccount forAccount -> createAccount(forAccount.account());
@@ -310,7 +311,7 @@ class FakeBackend implements Backend {
                 31,
                 2,
                 2,
-                new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
+                new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0, 0, 0));
     }
 
     @Override

@@ -101,7 +101,7 @@ final class GatewayProcess implements AutoCloseable {
             return new Response.EntryPage(
                     IntStream.range(0, entryCount)
                             .mapToObj(index -> new AccountEntry(
-                                            index, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS)
+                                            index, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS, 0)
                                     .withDetails(new AccountEntry.Details(2, 1, null)))
                             .toList(),
                     0,

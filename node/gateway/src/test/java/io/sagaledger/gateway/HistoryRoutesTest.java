@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class HistoryRoutesTest extends GatewayTestBase {
     private static final AccountEntry CREDIT =
-            new AccountEntry(1, TRANSFER_ID, AccountEntry.Type.CREDIT, 5, 5, 0, TIME_MILLIS);
+            new AccountEntry(1, TRANSFER_ID, AccountEntry.Type.CREDIT, 5, 5, 0, TIME_MILLIS, 0);
 
     @Test
     void parsesOffsetsAndFractionsOfTimes() throws Exception {

@@ -37,6 +37,11 @@ public final class DetachedState {
         state.settings.replaceRetention(retention);
     }
 
+    /** Marks, on the control shard, the settlement windows that were not closed at the backup. */
+    public void markWindowsRecovered() {
+        state.windowRegistry.markRecovered();
+    }
+
     public Snapshot takeSnapshot() {
         return state.takeSnapshot();
     }

@@ -29,6 +29,7 @@ import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.engine.window.WindowCloser;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -74,6 +75,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final CreditReceiver creditReceiver;
     private final CreditRepeater creditRepeater;
     private final PaymentReconciler reconciler;
+    private final WindowCloser windowCloser;
 
     public PaymentMachine(MachineState state, HistoryWriter historyWriter) {
         this.state = state;
@@ -85,11 +87,13 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         prefetcher = new Prefetcher(state);
         creditReceiver = new CreditReceiver(state, history);
         creditRepeater = new CreditRepeater(state, history);
+        windowCloser = new WindowCloser(state, history);
         reconciler = new PaymentReconciler(
                 state,
                 engine,
                 creditRepeater,
-                new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups));
+                new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups),
+                windowCloser);
     }
 
     @Override
@@ -143,6 +147,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public void activateFeatureLevel(int level) {
         boolean leavesLevel1 = context.isLevel1();
+        boolean hadWindows = context.getRules().hasWindows();
         boolean enforcedLevel1Freezes = context.getRules().enforcesLevel1Freezes();
         boolean orderedAccounts = context.getRules().ordersAccounts();
         boolean repairedLosses = context.getRules().repairsLosses();
@@ -150,6 +155,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 && Generations.startsGeneration(0, context.getStamp().epoch());
         context.setFeatureLevel(level);
         state.restartStateHash(history.getNextOffset());
+        if (!hadWindows && context.getRules().hasWindows()) {
+            windowCloser.openFirstWindow();
+        }
         // A credit message of level 1 or 2 does not tell whether it is a refund's.
         state.sagas.getRefundFilter().markUnknownThrough(state.sagas.getLastSequence());
         if (leavesLevel1) {
@@ -177,7 +185,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public @Nullable ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond) {
         ApplyResult result = handlers.executeRequest(new Caller(principal, respond), (Request) write);
-        groups.applyLocalMessages();
+        finishCommand();
         return respond ? result : null;
     }
 
@@ -215,6 +223,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);
             case Message.AllowanceReturn returned ->
                 state.getIssuancePool(returned.currency()).applyReturn(returned);
+            case Message.WindowProgress progress -> windowCloser.applyProgress(sourceShard, progress);
             case Message.MissingLeg report -> new MissingLegs(state).applyReport(report);
             case Message.RecountRequest(String currency) ->
                 state.getIssuancePool(currency).startRecount();
@@ -223,7 +232,12 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.RecountReply reply ->
                 state.getIssuancePool(reply.currency()).applyRecountReply(reply);
         }
+        finishCommand();
+    }
+
+    private void finishCommand() {
         groups.applyLocalMessages();
+        windowCloser.continueClose();
     }
 
     @Override
@@ -235,7 +249,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void applyTimers(long epoch, int maxCount) {
         if (!context.fenceDecision(epoch)) {
             engine.expireOverdueSagas(maxCount, new DeferredAborts(state)::isAwaitingPeers);
-            groups.applyLocalMessages();
+            finishCommand();
         }
     }
 
@@ -328,7 +342,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public SagaStatistics getStatistics() {
-        return state.sagas.getStatistics();
+        return state.sagas.getStatistics(state.windowRegistry);
     }
 
     @Override

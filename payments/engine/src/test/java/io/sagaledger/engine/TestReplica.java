@@ -72,6 +72,12 @@ final class TestReplica {
         restoreMachine(encodeChunks(machine.takeSnapshot()));
     }
 
+    void restoreBackup() {
+        var state = new DetachedState(config, encodeChunks(machine.takeSnapshot())::remove);
+        state.markWindowsRecovered();
+        restoreMachine(encodeChunks(state.takeSnapshot()));
+    }
+
     /** Returns an action that discards everything that the replica applies from now on. */
     Runnable prepareRollback() {
         ArrayDeque<ByteReader> chunks = encodeChunks(machine.takeSnapshot());

@@ -77,6 +77,7 @@ public final class ReasonCodes {
                     STALE_EPOCH,
                     PRECONDITION_FAILED,
                     TOKEN_NOT_FOUND,
+                    WINDOW_NOT_FOUND,
                     ACCOUNT_EXISTS,
                     CURSOR_EXPIRED -> createRejection(payment, "MS03", error);
         };

@@ -77,8 +77,8 @@ public final class Ledger {
         return currencies.size();
     }
 
-    /** Returns the totals of the payments that this shard has settled. */
-    public PositionTable getPositions() {
+    /** Returns the totals of the payments that this shard has settled. From level 5, they omit the windows that are not sealed. */
+    public PositionTable getSealedPositions() {
         return positions;
     }
 

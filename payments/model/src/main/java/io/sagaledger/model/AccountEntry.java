@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One change of an account, with the balances after it. Only an opening entry has no transfer.
  *
+ * @param window that of the transfer for a credit or settle entry, and otherwise the open one. It is {@link SettlementWindow#NONE} before level 5.
  * @param details null until the transfer has been read, and if that is deleted or lost
  */
 public record AccountEntry(
@@ -19,6 +20,7 @@ public record AccountEntry(
         long balance,
         long held,
         long timeMillis,
+        int window,
         @Nullable Details details) {
     public AccountEntry(
             long sequence,
@@ -27,12 +29,22 @@ public record AccountEntry(
             long amount,
             long balance,
             long held,
-            long timeMillis) {
-        this(sequence, transferId, type, amount, balance, held, timeMillis, transferId == null ? Details.NONE : null);
+            long timeMillis,
+            int window) {
+        this(
+                sequence,
+                transferId,
+                type,
+                amount,
+                balance,
+                held,
+                timeMillis,
+                window,
+                transferId == null ? Details.NONE : null);
     }
 
     public AccountEntry withDetails(@Nullable Details newDetails) {
-        return new AccountEntry(sequence, transferId, type, amount, balance, held, timeMillis, newDetails);
+        return new AccountEntry(sequence, transferId, type, amount, balance, held, timeMillis, window, newDetails);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -43,6 +55,7 @@ public record AccountEntry(
         writer.writeVarLong(balance);
         writer.writeVarLong(held);
         writer.writeVarLong(timeMillis);
+        writer.writeVarLong(window);
         writer.writeNullable(details, Details::writeTo);
     }
 
@@ -55,6 +68,7 @@ public record AccountEntry(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
+                reader.readVarInt(),
                 reader.readNullable(Details::readFrom));
     }
 

@@ -13,6 +13,7 @@ public enum ErrorCode implements Coded {
     TRANSFER_NOT_FOUND(4, 404),
     PARTICIPANT_NOT_FOUND(5, 404),
     TOKEN_NOT_FOUND(6, 404),
+    WINDOW_NOT_FOUND(20, 404),
     ACCOUNT_EXISTS(7, 409),
     INVALID_STATE(8, 409),
     STALE_EPOCH(9, 409),

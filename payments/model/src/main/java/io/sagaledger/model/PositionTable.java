@@ -4,14 +4,18 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.math.BigInteger;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The totals sent, received and paid in fees, by participant and currency. A total has 124 bits, because turnover is unbounded. */
+/**
+ * The totals sent, received and paid in fees, by participant and currency. A total has 124 bits, because turnover is unbounded. The table of a
+ * settlement window also counts the payments.
+ */
 public final class PositionTable {
     /** The participant id above 32 bits of currency number. */
     private static final int KEY = 0;
@@ -21,16 +25,39 @@ public final class PositionTable {
     private static final int RECEIVED = 3;
     private static final int FEES = 5;
     private static final int COLUMN_COUNT = 7;
+
+    private static final int SENT_COUNT = 7;
+    private static final int RECEIVED_COUNT = 8;
+    private static final int COUNTED_COLUMN_COUNT = 9;
     private static final int LOW_BITS = 62;
     private static final long CURRENCY_MASK = (1L << Integer.SIZE) - 1;
+
+    private static final Comparator<Position> ORDER = Comparator.comparing(
+                    (Position position) -> Objects.toString(position.participant(), ""))
+            .thenComparing(Position::currency);
 
     private final LongIntHashMap offsetsByKey = new LongIntHashMap();
     private final LongHashSet currencyNumbers = new LongHashSet();
     private final LongArrayList rows = new LongArrayList();
+    private final int columnCount;
 
     /** One participant's totals in one currency; {@code participant} is null for the operator's accounts. */
     public record Position(
             @Nullable String participant, String currency, BigInteger sent, BigInteger received, BigInteger fees) {}
+
+    public record CountedPosition(Position position, long sentCount, long receivedCount) {}
+
+    public PositionTable() {
+        this(COLUMN_COUNT);
+    }
+
+    private PositionTable(int columnCount) {
+        this.columnCount = columnCount;
+    }
+
+    public static PositionTable createWithCounts() {
+        return new PositionTable(COUNTED_COLUMN_COUNT);
+    }
 
     public int size() {
         return offsetsByKey.size();
@@ -41,15 +68,32 @@ public final class PositionTable {
         int payerOffset = findOrInsert(toKey(payerParticipantId, currencyNumber));
         addAmount(payerOffset + SENT, amount, 0);
         addAmount(payerOffset + FEES, fee, 0);
-        addAmount(findOrInsert(toKey(payeeParticipantId, currencyNumber)) + RECEIVED, amount, 0);
+        int payeeOffset = findOrInsert(toKey(payeeParticipantId, currencyNumber));
+        addAmount(payeeOffset + RECEIVED, amount, 0);
+        if (columnCount == COUNTED_COLUMN_COUNT) {
+            rows.buffer[payerOffset + SENT_COUNT]++;
+            rows.buffer[payeeOffset + RECEIVED_COUNT]++;
+        }
     }
 
-    /** Adds the result of {@code copyRows} of another table. */
+    /** Adds the result of {@code copyRows} of another table with the same columns. */
     public void addRows(long[] source) {
-        for (int sourceOffset = 0; sourceOffset < source.length; sourceOffset += COLUMN_COUNT) {
+        addRows(source, columnCount);
+    }
+
+    /** Adds the result of {@code copyRows} of a table with counts. */
+    public void addCountedRows(long[] source) {
+        addRows(source, COUNTED_COLUMN_COUNT);
+    }
+
+    private void addRows(long[] source, int sourceColumnCount) {
+        for (int sourceOffset = 0; sourceOffset < source.length; sourceOffset += sourceColumnCount) {
             int offset = findOrInsert(source[sourceOffset + KEY]);
             for (int column = SENT; column < COLUMN_COUNT; column += 2) {
                 addAmount(offset + column, source[sourceOffset + column], source[sourceOffset + column + 1]);
+            }
+            for (int column = COLUMN_COUNT; column < columnCount; column++) {
+                rows.buffer[offset + column] += source[sourceOffset + column];
             }
         }
     }
@@ -58,31 +102,55 @@ public final class PositionTable {
         return rows.toArray();
     }
 
+    /** {@code participantId} may be {@link Response.Positions#ALL_PARTICIPANTS}. */
     public long[] copyRows(int participantId) {
+        if (participantId == Response.Positions.ALL_PARTICIPANTS) {
+            return copyRows();
+        }
         LongArrayList copy = new LongArrayList();
         for (long currencyNumber : currencyNumbers.toArray()) {
             int offset = offsetsByKey.getOrDefault(toKey(participantId, currencyNumber), -1);
             if (offset >= 0) {
-                copy.add(rows.buffer, offset, COLUMN_COUNT);
+                copy.add(rows.buffer, offset, columnCount);
             }
         }
         return copy.toArray();
     }
 
+    /** Like {@link #copyRows()}, in parts of up to {@code maxRowCount} rows. */
+    public List<long[]> splitRows(int maxRowCount) {
+        int partLength = maxRowCount * columnCount;
+        return IntStream.iterate(0, start -> start < rows.size(), start -> start + partLength)
+                .mapToObj(start -> Arrays.copyOfRange(rows.buffer, start, Math.min(rows.size(), start + partLength)))
+                .toList();
+    }
+
     /** Decodes the result of {@code copyRows}, in the order of participant and currency. */
     static List<Position> listPositions(long[] source, Map<Integer, String> namesById) {
-        List<Position> positions = new ArrayList<>();
-        for (int offset = 0; offset < source.length; offset += COLUMN_COUNT) {
-            positions.add(new Position(
-                    namesById.get((int) (source[offset + KEY] >>> Integer.SIZE)),
-                    CurrencyCodes.toCode(source[offset + KEY] & CURRENCY_MASK),
-                    getTotal(source, offset + SENT),
-                    getTotal(source, offset + RECEIVED),
-                    getTotal(source, offset + FEES)));
-        }
-        positions.sort(Comparator.comparing((Position position) -> Objects.toString(position.participant(), ""))
-                .thenComparing(Position::currency));
-        return positions;
+        return IntStream.range(0, source.length / COLUMN_COUNT)
+                .mapToObj(index -> readPosition(source, index * COLUMN_COUNT, namesById))
+                .sorted(ORDER)
+                .toList();
+    }
+
+    /** Like {@link #listPositions}, for a table with counts. */
+    static List<CountedPosition> listCountedPositions(long[] source, Map<Integer, String> namesById) {
+        return IntStream.iterate(0, offset -> offset < source.length, offset -> offset + COUNTED_COLUMN_COUNT)
+                .mapToObj(offset -> new CountedPosition(
+                        readPosition(source, offset, namesById),
+                        source[offset + SENT_COUNT],
+                        source[offset + RECEIVED_COUNT]))
+                .sorted(Comparator.comparing(CountedPosition::position, ORDER))
+                .toList();
+    }
+
+    private static Position readPosition(long[] source, int offset, Map<Integer, String> namesById) {
+        return new Position(
+                namesById.get((int) (source[offset + KEY] >>> Integer.SIZE)),
+                CurrencyCodes.toCode(source[offset + KEY] & CURRENCY_MASK),
+                getTotal(source, offset + SENT),
+                getTotal(source, offset + RECEIVED),
+                getTotal(source, offset + FEES));
     }
 
     private static BigInteger getTotal(long[] source, int index) {
@@ -102,7 +170,7 @@ public final class PositionTable {
 
     private int insertRow(long key) {
         int offset = rows.size();
-        rows.resize(offset + COLUMN_COUNT);
+        rows.resize(offset + columnCount);
         rows.set(offset + KEY, key);
         offsetsByKey.put(key, offset);
         currencyNumbers.add(key & CURRENCY_MASK);

@@ -105,6 +105,7 @@ public sealed interface Response extends MachineResponse, View {
      *
      * @param payeeParticipantId -1 until the payee's shard has reported it
      * @param creditApprovalRequested whether the payee's participant has been asked for a verdict
+     * @param window the settlement window of a completed transfer, or {@link SettlementWindow#NONE}
      */
     record Transfer(
             TransferId id,
@@ -125,7 +126,8 @@ public sealed interface Response extends MachineResponse, View {
             @Nullable TransferId refundOf,
             List<Step> steps,
             TransferAttributes attributes,
-            boolean creditApprovalRequested)
+            boolean creditApprovalRequested,
+            int window)
             implements Response, TransferView {
         public static final int UNKNOWN_PARTICIPANT = -1;
 
@@ -157,7 +159,8 @@ public sealed interface Response extends MachineResponse, View {
                     refundOf,
                     steps,
                     attributes,
-                    creditApprovalRequested);
+                    creditApprovalRequested,
+                    window);
         }
 
         public boolean isVisibleTo(Principal principal) {
@@ -440,6 +443,33 @@ public sealed interface Response extends MachineResponse, View {
             return rows.estimateHeapBytes();
         }
     }
+
+    /** {@code totals} is null unless the window is closed and retention has kept them. The control shard supplies only their names. */
+    record Window(SettlementWindow window, @Nullable ParticipantRows totals) implements Response {
+        public Window(SettlementWindow window) {
+            this(window, null);
+        }
+
+        public List<PositionTable.CountedPosition> listPositions() {
+            return totals == null ? List.of() : PositionTable.listCountedPositions(totals.values(), totals.namesById());
+        }
+
+        @Override
+        public long estimateHeapBytes() {
+            return totals == null ? 0 : totals.estimateHeapBytes();
+        }
+    }
+
+    /** One shard's part of a closed window. {@code rows} is null if retention has deleted it. */
+    record WindowTotals(@Nullable ParticipantRows rows) implements Response {
+        @Override
+        public long estimateHeapBytes() {
+            return rows == null ? 0 : rows.estimateHeapBytes();
+        }
+    }
+
+    /** Newest first; {@code nextCursor} is 0 on the last page. */
+    record WindowPage(List<SettlementWindow> windows, long nextCursor) implements Response {}
 
     /** Each row has a participant's id, its number of accounts and its number of open sagas. */
     record Usage(ParticipantRows rows) implements Response {

@@ -38,6 +38,9 @@ public final class ResponseCodec {
     private static final int COMMITTED_GROUPS = 58;
     private static final int USAGE = 82;
     private static final int KEY_MATCH_PAGE = 116;
+    private static final int WINDOW = 200;
+    private static final int WINDOW_TOTALS = 201;
+    private static final int WINDOW_PAGE = 202;
 
     private ResponseCodec() {}
 
@@ -60,6 +63,9 @@ public final class ResponseCodec {
             case Response.Accounts _ -> ACCOUNTS;
             case Response.Positions _ -> POSITIONS;
             case Response.Usage _ -> USAGE;
+            case Response.Window _ -> WINDOW;
+            case Response.WindowTotals _ -> WINDOW_TOTALS;
+            case Response.WindowPage _ -> WINDOW_PAGE;
             case Response.AccountPage _ -> ACCOUNT_PAGE;
             case Response.KeyMatchPage _ -> KEY_MATCH_PAGE;
             case Response.Audit _ -> AUDIT;
@@ -120,6 +126,15 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.Usage value -> value.rows().writeTo(writer);
+            case Response.Window value -> {
+                value.window().writeTo(writer);
+                writer.writeNullable(value.totals(), ParticipantRows::writeTo);
+            }
+            case Response.WindowTotals value -> writer.writeNullable(value.rows(), ParticipantRows::writeTo);
+            case Response.WindowPage value -> {
+                writer.writeList(value.windows(), SettlementWindow::writeTo);
+                writer.writeVarLong(value.nextCursor());
+            }
             case Response.Positions value -> {
                 writer.writeVarLong(value.timeMillis());
                 writer.writeSignedVarLong(value.participantId());
@@ -237,6 +252,11 @@ public final class ResponseCodec {
             case KEY_MATCH_PAGE ->
                 new Response.KeyMatchPage(reader.readList(Response.KeyMatchPage.Match::readFrom), reader.readVarLong());
             case USAGE -> new Response.Usage(ParticipantRows.readFrom(reader));
+            case WINDOW ->
+                new Response.Window(SettlementWindow.readFrom(reader), reader.readNullable(ParticipantRows::readFrom));
+            case WINDOW_TOTALS -> new Response.WindowTotals(reader.readNullable(ParticipantRows::readFrom));
+            case WINDOW_PAGE ->
+                new Response.WindowPage(reader.readList(SettlementWindow::readFrom), reader.readVarLong());
             case POSITIONS ->
                 new Response.Positions(
                         reader.readVarLong(), (int) reader.readSignedVarLong(), ParticipantRows.readFrom(reader));
@@ -318,6 +338,7 @@ public final class ResponseCodec {
         StepList.copyOf(transfer.steps()).writeTo(writer);
         transfer.attributes().writeTo(writer);
         writer.writeBoolean(transfer.creditApprovalRequested());
+        writer.writeVarLong(transfer.window());
     }
 
     static Response.Transfer readTransfer(ByteReader reader) {
@@ -340,7 +361,8 @@ public final class ResponseCodec {
                 reader.readNullable(TransferId::readFrom),
                 StepList.readFrom(reader),
                 TransferAttributes.readFrom(reader),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readVarInt());
     }
 
     private static void writeTotals(Response.Audit.Totals totals, ByteWriter writer) {

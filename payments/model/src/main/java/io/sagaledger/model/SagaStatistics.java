@@ -11,6 +11,8 @@ import io.sagaledger.replica.machine.MachineStatistics;
  * @param inherited approving or crediting sagas that entered that work under an earlier epoch and are not yet held or terminal
  * @param oldestActiveMillis since when the oldest approving or crediting saga has been active, or 0
  * @param nextDeadlineMillis the earliest deadline of an approving or held saga, or {@link Long#MAX_VALUE}
+ * @param openWindow on the control shard, the open settlement window, and otherwise 0
+ * @param closingSinceMillis on the control shard, the cutoff of the oldest window that is closing, or 0
  */
 public record SagaStatistics(
         long accounts,
@@ -22,7 +24,9 @@ public record SagaStatistics(
         long compensated,
         long fencedDecisions,
         long oldestActiveMillis,
-        long nextDeadlineMillis)
+        long nextDeadlineMillis,
+        long openWindow,
+        long closingSinceMillis)
         implements MachineStatistics {
 
     public static SagaStatistics of(ShardStatus status) {
@@ -46,10 +50,14 @@ public record SagaStatistics(
         writer.writeVarLong(fencedDecisions);
         writer.writeVarLong(oldestActiveMillis);
         writer.writeVarLong(nextDeadlineMillis);
+        writer.writeVarLong(openWindow);
+        writer.writeVarLong(closingSinceMillis);
     }
 
     public static SagaStatistics readFrom(ByteReader reader) {
         return new SagaStatistics(
+                reader.readVarLong(),
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

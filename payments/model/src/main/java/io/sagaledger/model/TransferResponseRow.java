@@ -37,6 +37,7 @@ public final class TransferResponseRow implements TransferView {
 
     private static final int CREDIT_APPROVAL_REQUESTED = LAYOUT.addColumn();
     private static final int DEADLINE_MILLIS = LAYOUT.addColumn();
+    private static final int WINDOW = LAYOUT.addColumn();
     private static final int STAMP_NUMBERS = LAYOUT.addColumn();
     private static final int FIRST_STAMP = LAYOUT.getColumnCount();
 
@@ -94,7 +95,9 @@ public final class TransferResponseRow implements TransferView {
             TransferState state,
             @Nullable Reason reason,
             boolean creditApprovalRequested,
-            long deadlineMillis) {
+            long deadlineMillis,
+            int window) {
+        row.set(WINDOW, window);
         row.set(STATE, state.getCode());
         row.set(REASON, reason == null ? 0 : reason.getCode() + 1);
         row.set(CREDIT_APPROVAL_REQUESTED, creditApprovalRequested ? 1 : 0);
@@ -124,7 +127,8 @@ public final class TransferResponseRow implements TransferView {
                 transfer.state(),
                 transfer.reason(),
                 transfer.creditApprovalRequested(),
-                transfer.deadlineMillis());
+                transfer.deadlineMillis(),
+                transfer.window());
     }
 
     public Response.Transfer toResponse() {
@@ -147,7 +151,8 @@ public final class TransferResponseRow implements TransferView {
                 refundOf(),
                 steps(),
                 attributes(),
-                row.get(CREDIT_APPROVAL_REQUESTED) != 0);
+                row.get(CREDIT_APPROVAL_REQUESTED) != 0,
+                window());
     }
 
     private SagaDetails getTailDetails() {
@@ -247,5 +252,10 @@ public final class TransferResponseRow implements TransferView {
     @Override
     public TransferAttributes attributes() {
         return row.hasTail() ? getTailDetails().attributes() : TransferAttributes.NONE;
+    }
+
+    @Override
+    public int window() {
+        return row.getInt(WINDOW);
     }
 }

@@ -45,6 +45,8 @@ public interface TransferView {
 
     TransferAttributes attributes();
 
+    int window();
+
     default Metadata metadata() {
         return attributes().metadata();
     }

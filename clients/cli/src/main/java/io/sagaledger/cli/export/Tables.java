@@ -110,6 +110,7 @@ final class Tables {
                         null,
                         null,
                         null,
+                        row.entry().window(),
                         List.of()));
     }
 

@@ -11,6 +11,7 @@ import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -43,6 +44,7 @@ public final class LedgerJson {
     private static final byte[] DEADLINE = encodeTemplate(",'deadline':");
     private static final byte[] REFERENCE = encodeTemplate(",'reference':");
     private static final byte[] REFUND_OF = encodeTemplate(",'refund_of':");
+    private static final byte[] WINDOW = encodeTemplate(",'window':");
     private static final byte[] GROUP_ID = encodeTemplate(",'group_id':");
     private static final byte[] LEG = encodeTemplate(",'leg':");
     private static final byte[] FAILED_LEG = encodeTemplate(",'failed_leg':");
@@ -135,6 +137,7 @@ public final class LedgerJson {
                         : REASONS[transfer.reason().ordinal()]);
         output.writeString(REASON_CODE, transfer.reasonCode());
         output.writeTime(DEADLINE, transfer.deadlineMillis());
+        writeWindow(output, transfer.window());
         if (transfer.reference() != null) {
             output.writeString(REFERENCE, transfer.reference());
         }
@@ -184,6 +187,12 @@ public final class LedgerJson {
                     (_, index) -> output.writeNumber(NO_PREFIX, index));
         }
         output.writeTemplate(END_OBJECT);
+    }
+
+    private static void writeWindow(JsonOutput output, int window) {
+        if (window != SettlementWindow.NONE) {
+            output.writeNumber(WINDOW, window);
+        }
     }
 
     /** Writes null for the missing side of a deposit or withdrawal. */
@@ -276,6 +285,7 @@ public final class LedgerJson {
         output.writeNumber(BALANCE, entry.balance());
         output.writeNumber(HELD, entry.held());
         output.writeTime(TIME, entry.timeMillis());
+        writeWindow(output, entry.window());
         AccountEntry.Details details = entry.details();
         if (details == null) {
             output.writeTemplate(NO_DETAILS);

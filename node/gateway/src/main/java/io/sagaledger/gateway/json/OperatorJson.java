@@ -26,6 +26,8 @@ public final class OperatorJson {
             case Response.Audit audit -> writeAudit(json, audit);
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
             case Response.Positions positions -> ParticipantJson.writePositions(json, positions);
+            case Response.Window window -> WindowJson.writeWindow(json, window);
+            case Response.WindowPage page -> WindowJson.writePage(json, page);
             case Response.LossPage page -> LossJson.writePage(json, page);
             case Response.KeyMatchPage page -> writeKeyMatches(json, page);
             case Response.ReleasedHolds released -> {

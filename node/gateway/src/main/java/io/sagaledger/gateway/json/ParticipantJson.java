@@ -52,16 +52,20 @@ public final class ParticipantJson {
         json.writeArrayFieldStart("positions");
         for (PositionTable.Position position : positions.listPositions()) {
             json.writeStartObject();
-            json.writeStringField("participant", position.participant());
-            json.writeStringField("currency", position.currency());
-            json.writeNumberField("sent", position.sent());
-            json.writeNumberField("received", position.received());
-            json.writeNumberField("fees", position.fees());
-            json.writeNumberField("net", position.received().subtract(position.sent()));
+            writePositionFields(json, position);
             json.writeEndObject();
         }
         json.writeEndArray();
         json.writeEndObject();
+    }
+
+    static void writePositionFields(JsonGenerator json, PositionTable.Position position) throws IOException {
+        json.writeStringField("participant", position.participant());
+        json.writeStringField("currency", position.currency());
+        json.writeNumberField("sent", position.sent());
+        json.writeNumberField("received", position.received());
+        json.writeNumberField("fees", position.fees());
+        json.writeNumberField("net", position.received().subtract(position.sent()));
     }
 
     public static void writeUsage(JsonGenerator json, Response.Usage usage, Map<Integer, RequestUsage> requestUsages)

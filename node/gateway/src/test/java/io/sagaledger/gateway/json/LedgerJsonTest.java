@@ -87,7 +87,7 @@ class LedgerJsonTest {
 
     @Property(tries = 50, seed = "1")
     void writesPagesOfAnyLength(@ForAll @IntRange(max = 1_000) int entryCount) {
-        var entry = new AccountEntry(1, null, AccountEntry.Type.OPENING, -100, 100, 0, TIME_MILLIS);
+        var entry = new AccountEntry(1, null, AccountEntry.Type.OPENING, -100, 100, 0, TIME_MILLIS, 0);
         String entryJson = """
                 {"sequence":1,"transfer_id":null,"type":"opening","amount":-100,"balance":100,"held":0,"time":"2027-01-08T03:04:05.067Z","counterparty":null,"fee":0,"reference":null}""";
 
@@ -161,6 +161,7 @@ class LedgerJsonTest {
                         new Step(Step.Name.HOLD, 0, 1, TIME_MILLIS),
                         new Step(Step.Name.RESOLVE_PAYEE, 4, 12, TIME_MILLIS + 86_400_000)),
                 TransferAttributes.NONE,
-                false);
+                false,
+                0);
     }
 }

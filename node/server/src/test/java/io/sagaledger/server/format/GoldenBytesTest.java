@@ -27,6 +27,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -198,7 +199,20 @@ class GoldenBytesTest {
 
     @Test
     void pinsEveryHistoryRow() throws IOException {
-        checkHistoryRecords(new GoldenFile("history-rows"), FeatureLevel.LATEST);
+        checkHistoryRecords(new GoldenFile("history-rows"), FeatureLevel.LEVEL_4);
+    }
+
+    @Test
+    void pinsEveryStampedHistoryRow() throws IOException {
+        GoldenFile golden = new GoldenFile("stamped-history-rows");
+        var id = new TransferId(1, 13, 14);
+        createAppender(golden, FeatureLevel.LATEST, "Entry.CREDIT/leg").appendLegCredit(createAccount(), 25, id, 15, 1);
+        createAppender(golden, FeatureLevel.LATEST, "Entry.CREDIT/irrevocable")
+                .appendCredit(createAccount(), 25, id, 1_699_999_999_900L);
+        PositionTable totals = PositionTable.createWithCounts();
+        totals.addPayment(22, 23, CurrencyCodes.toNumber("EUR"), 25, 2);
+        createAppender(golden, FeatureLevel.LATEST, "Window").appendWindow(1, HISTORY_OFFSET - 100, totals);
+        checkHistoryRecords(golden, FeatureLevel.LATEST);
     }
 
     private static void checkHistoryRecords(GoldenFile golden, int featureLevel) throws IOException {
@@ -222,8 +236,8 @@ class GoldenBytesTest {
     @Test
     void pinsTheCreditOfALeg() throws IOException {
         GoldenFile golden = new GoldenFile("leg-credit-rows");
-        createAppender(golden, FeatureLevel.LATEST, "Entry.CREDIT")
-                .appendLegCredit(createAccount(), 25, new TransferId(1, 13, 14), 15);
+        createAppender(golden, FeatureLevel.LEVEL_4, "Entry.CREDIT")
+                .appendLegCredit(createAccount(), 25, new TransferId(1, 13, 14), 15, 0);
         golden.assertUnchanged();
     }
 
@@ -292,6 +306,9 @@ class GoldenBytesTest {
     private static HistoryAppender createAppender(GoldenFile golden, int featureLevel, String name) {
         var context = new MachineContext(new SagaConfig(1, new Sharding(3), 0), _ -> {}, KeyHasher.createSeeded(0));
         context.setFeatureLevel(featureLevel);
+        if (context.getRules().hasWindows()) {
+            context.getWindows().openNextWindow(1);
+        }
         context.beginEntry(1_700_000_000_000L, 2, 3);
         return new HistoryAppender(context, new GoldenHistoryWriter(golden, name));
     }

@@ -373,7 +373,9 @@ public final class CapacityGuard {
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
-                + (long) ledger.getPositions().size() * POSITION_BYTES
+                + ((long) ledger.getSealedPositions().size()
+                                + context.getWindows().getOpenRowCount())
+                        * POSITION_BYTES
                 + (context.getRules().ordersAccounts() ? ledger.getParticipantIndexBytes() : 0)
                 + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }

@@ -159,6 +159,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether transfers and entries are stamped with a settlement window, and a snapshot has the windows. */
+    public boolean hasWindows() {
+        return isAtLeast(LEVEL_5);
+    }
+
     // Recovery
 
     /** Returns whether a lost credit is repeated, and every loss is remembered, without a limit of count or age, until it is repaired. */

@@ -27,6 +27,7 @@ public final class MachineContext {
     private final SagaConfig config;
     private final Consumer<Effect> effects;
     private final KeyHasher keyHasher;
+    private final ShardWindows windows;
     private final StateHash stateHash = new StateHash();
     private final ByteWriter messageBuffer = new ByteWriter();
     private final ApplyResult.ReadyRow rowResult = new ApplyResult.ReadyRow(new ResponseRow());
@@ -43,6 +44,7 @@ public final class MachineContext {
         this.config = config;
         this.effects = effects;
         this.keyHasher = keyHasher;
+        windows = new ShardWindows(config.shard(), config.sharding().shardCount());
     }
 
     public int getShard() {
@@ -69,6 +71,10 @@ public final class MachineContext {
     /** Returns an offset before which the history has no settlement whose credit may be uncommitted. Only reads may depend on it. */
     public long getDisclosedOffset() {
         return disclosedOffset.getAsLong();
+    }
+
+    public ShardWindows getWindows() {
+        return windows;
     }
 
     public void emitEffect(Effect effect) {

@@ -11,6 +11,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.OperatorActions;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.model.operation.window.CloseWindow;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
@@ -31,7 +32,8 @@ final class AuditLog {
                 && state.context.getRules().recordsOperatorWrites()
                 && !(request instanceof RecordAction)
                 && OperatorActions.isRecorded(request)
-                && !isRepeatedCreation(request);
+                && !isRepeatedCreation(request)
+                && !(request instanceof CloseWindow close && close.window() != state.windowRegistry.getOpenWindow());
     }
 
     /** The account's id serves as the key, so a creation of an existing account is a retry or is refused. */

@@ -192,6 +192,9 @@ final class GroupBranches {
                     engine.compensateSaga(saga, abortReason);
                 }
             } else if (voted) {
+                saga.setWindow(state.context
+                        .getWindows()
+                        .getSourceWindow(decision.groupId().shard()));
                 engine.continueSaga(saga, StepResult.Progress.DONE);
             } else if (saga.isBeforePivot() && state.context.getRules().defersAborts()) {
                 // The commit proves a lost vote, and so both approvals. A payee's endpoint expects its notice.

@@ -78,8 +78,8 @@ final class HistoryQueries {
     }
 
     private ApplyResult.Deferred readRecords(ExportHistory request, Principal viewer) {
+        var scan = new ExportScan(request, viewer, state.context);
         return new ApplyResult.Deferred(history -> {
-            var scan = new ExportScan(request, viewer);
             Response.Problem problem = scan.readRecords(history);
             return problem != null
                     ? new ApplyResult.Ready(problem)

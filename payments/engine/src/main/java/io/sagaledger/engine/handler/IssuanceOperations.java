@@ -88,13 +88,14 @@ final class IssuanceOperations {
                 : new Withdraw(request.account(), request.key(), -request.missingAmount());
         BookingReceipts.Receipt receipt = state.bookingReceipts.findReceipt(request.account(), request.key());
         if (receipt != null) {
-            return new ApplyResult.Ready(createRecord(
-                            movement,
-                            state.ledger.getAccount(request.account()),
-                            receipt.refusal(),
-                            receipt.id(),
-                            receipt.stamp())
-                    .toResponse());
+            TransferRecord record = createRecord(
+                    movement,
+                    state.ledger.getAccount(request.account()),
+                    receipt.refusal(),
+                    receipt.id(),
+                    receipt.stamp());
+            record.setWindow(receipt.window());
+            return new ApplyResult.Ready(record.toResponse());
         }
         // The receipt needs the outcome on every replica.
         var awaitingCaller = new Caller(caller.principal(), true);
@@ -103,7 +104,12 @@ final class IssuanceOperations {
                 : applyWithdrawal(awaitingCaller, (Withdraw) movement);
         if (result instanceof ApplyResult.Ready(Response.Transfer transfer)) {
             state.bookingReceipts.addReceipt(new BookingReceipts.Receipt(
-                    transfer.id(), request.account(), request.key(), state.context.getStamp(), transfer.reason()));
+                    transfer.id(),
+                    request.account(),
+                    request.key(),
+                    state.context.getStamp(),
+                    transfer.window(),
+                    transfer.reason()));
         }
         return result;
     }

@@ -63,6 +63,10 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SearchKey;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.model.operation.window.CloseWindow;
+import io.sagaledger.model.operation.window.GetWindow;
+import io.sagaledger.model.operation.window.GetWindowTotals;
+import io.sagaledger.model.operation.window.ListWindows;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
@@ -107,6 +111,7 @@ public final class OperationHandlers {
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
         var reports = new ParticipantReports(state);
+        var windows = new WindowOperations(state);
         var settings = new SettingsOperations(state);
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
@@ -149,6 +154,10 @@ public final class OperationHandlers {
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
         addHandler(GetPositions.SPEC, reports::capturePositions);
         addHandler(GetUsage.SPEC, reports::captureUsage);
+        addHandler(CloseWindow.SPEC, windows::closeWindow);
+        addHandler(GetWindow.SPEC, windows::getWindow);
+        addHandler(ListWindows.SPEC, windows::listWindows);
+        addHandler(GetWindowTotals.SPEC, windows::getTotals);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
         addHandler(FencedWrite.SPEC, fencedWrites::applyWrite);

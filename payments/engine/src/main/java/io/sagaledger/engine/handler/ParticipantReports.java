@@ -24,17 +24,15 @@ import java.util.stream.Stream;
 public record ParticipantReports(MachineState state) {
     ApplyResult capturePositions(Caller caller, GetPositions query) {
         Settings settings = state.settings.getSettings();
-        PositionTable table = state.ledger.getPositions();
-        return Authorizer.readForParticipant(
-                settings,
-                caller.principal(),
-                query.participant(),
-                participant -> new Response.Positions(
-                        state.context.getTimeMillis(),
-                        participant == null ? Response.Positions.ALL_PARTICIPANTS : participant.id(),
-                        participant == null
-                                ? addNames(settings.participants().values(), table.copyRows())
-                                : addNames(List.of(participant), table.copyRows(participant.id()))));
+        return Authorizer.readForParticipant(settings, caller.principal(), query.participant(), participant -> {
+            int participantId = participant == null ? Response.Positions.ALL_PARTICIPANTS : participant.id();
+            return new Response.Positions(
+                    state.context.getTimeMillis(),
+                    participantId,
+                    addNames(
+                            participant == null ? settings.participants().values() : List.of(participant),
+                            state.sumPositions(participantId).copyRows()));
+        });
     }
 
     /** {@code groupMovements} are those of committed groups that the parts do not include yet. */
@@ -55,13 +53,11 @@ public record ParticipantReports(MachineState state) {
                         debit.amount(),
                         debit.fee()));
         var last = (Response.Positions) parts.getLast();
-        long[] rows = last.participantId() == Response.Positions.ALL_PARTICIPANTS
-                ? table.copyRows()
-                : table.copyRows(last.participantId());
+
         return new Response.Positions(
                 timeMillis,
                 last.participantId(),
-                new ParticipantRows(last.rows().namesById(), rows));
+                new ParticipantRows(last.rows().namesById(), table.copyRows(last.participantId())));
     }
 
     /** A saga lives on its payer's shard, so only a participant with accounts here has any. */
@@ -95,7 +91,7 @@ public record ParticipantReports(MachineState state) {
         return new Response.Usage(new ParticipantRows(namesById, sums.toArray()));
     }
 
-    private ParticipantRows addNames(Collection<Settings.Participant> participants, long[] values) {
+    ParticipantRows addNames(Collection<Settings.Participant> participants, long[] values) {
         boolean control =
                 state.context.getShard() == state.context.getSharding().getControlShard();
         return new ParticipantRows(

@@ -3,6 +3,7 @@ package io.sagaledger.engine.history;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferTerms;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An account entry in the history, linked to the account's previous entry.
  *
- * <p>A settle entry omits its account, transfer id and time, and points to the record of its transfer, which has them.
+ * <p>A settle entry omits its account, transfer id, time and window, and points to the record of its transfer, which has them.
  *
  * @param previousOffset 0 in the account's first entry
  */
@@ -89,6 +90,7 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
                         row[EntryRow.ACCOUNT],
                         type == AccountEntry.Type.OPENING ? null : getTransferId(row),
                         row[EntryRow.TIME_MILLIS],
+                        row.length > EntryRow.WINDOW ? (int) row[EntryRow.WINDOW] : SettlementWindow.NONE,
                         null);
         if (origin == null) {
             return null;
@@ -100,7 +102,8 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
                 row[EntryRow.AMOUNT],
                 row[EntryRow.BALANCE],
                 row[EntryRow.HELD],
-                origin.timeMillis());
+                origin.timeMillis(),
+                origin.window());
         return new EntryRecord(
                 origin.account(),
                 row[EntryRow.PREVIOUS_DISTANCE] == 0 ? 0 : offset - row[EntryRow.PREVIOUS_DISTANCE],
@@ -117,12 +120,14 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
             throw new MalformedDataException(
                     "the transfer at transferOffset=%d has no settle step".formatted(transferOffset));
         }
-        return new Origin(transfer.getPayer(), transfer.getId(), settled.timeMillis(), transfer.toTerms());
+        return new Origin(
+                transfer.getPayer(), transfer.getId(), settled.timeMillis(), transfer.getWindow(), transfer.toTerms());
     }
 
     private record Origin(
             long account,
             @Nullable TransferId id,
             long timeMillis,
+            int window,
             @Nullable TransferTerms terms) {}
 }

@@ -15,7 +15,7 @@ final class EntryRow {
     static final int BALANCE = LAYOUT.addColumn();
     static final int HELD = LAYOUT.addColumn();
 
-    /** A settle entry ends with the distance to the record of its transfer, which has the account, the id and the time. */
+    /** A settle entry ends with the distance to the record of its transfer, which has the account, the id, the time and the window. */
     static final int TRANSFER_DISTANCE = LAYOUT.addColumn();
 
     static final int SETTLE_WIDTH = LAYOUT.getColumnCount();
@@ -34,7 +34,12 @@ final class EntryRow {
 
     static final int LEG_CREDIT_WIDTH = LAYOUT.getColumnCount();
 
-    /** From level 5, an irrevocable credit ends with its time minus the time at which the payer's shard settled it. */
+    /** From level 5, every entry but a settle entry continues with its settlement window. Its group number may then be 0. */
+    static final int WINDOW = LAYOUT.addColumn();
+
+    static final int STAMPED_WIDTH = LAYOUT.getColumnCount();
+
+    /** An irrevocable credit ends with its time minus the time at which the payer's shard settled it. */
     static final int CREDIT_DELAY_MILLIS = LAYOUT.addColumn();
 
     static final int MAX_WIDTH = LAYOUT.getColumnCount();

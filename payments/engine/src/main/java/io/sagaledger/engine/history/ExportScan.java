@@ -1,12 +1,16 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.context.ShardWindows;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
@@ -25,10 +29,15 @@ public final class ExportScan {
     private final ExportHistory request;
     private final Principal viewer;
     private final boolean readsTransfers;
+    private final KeyHasher keyHasher;
+    private final boolean selectsSealedWindow;
     private final List<ExportedTransfer> transfers = new ArrayList<>();
     private final List<EntryRecord> entries = new ArrayList<>();
     private int scannedCount;
     private int textBytes;
+    /** The offset before which no record has the selected window. */
+    private long minOffset = 1;
+
     private long nextOffset;
     private long endOffset;
     private @Nullable ExportCursor nextCursor;
@@ -39,7 +48,17 @@ public final class ExportScan {
 
     private long lastTransferOffset;
 
-    public ExportScan(ExportHistory request, Principal viewer) {
+    /** Runs on the apply thread, because it reads the windows of {@code context}. */
+    public ExportScan(ExportHistory request, Principal viewer, MachineContext context) {
+        ShardWindows windows = context.getWindows();
+        keyHasher = context.getKeyHasher();
+        selectsSealedWindow =
+                request.window() != SettlementWindow.NONE && request.window() <= windows.getSealedWindow();
+        if (request.window() > windows.getOpenWindow()) {
+            minOffset = Long.MAX_VALUE;
+        } else if (request.window() > windows.getSealedWindow()) {
+            minOffset = windows.getUnsealedWindow(request.window()).startOffset();
+        }
         this.request = request;
         this.viewer = viewer;
         readsTransfers = request.content() == ExportHistory.Content.TRANSFERS;
@@ -49,9 +68,7 @@ public final class ExportScan {
     public Response.@Nullable Problem readRecords(HistoryReader history) {
         ExportCursor cursor = request.cursor();
         if (cursor == null) {
-            nextOffset = TimeSearch.findFirstOffset(history, request.range().fromMillis());
-            endOffset = TimeSearch.findFirstOffset(history, request.range().toMillis());
-            truncated = !TimeSearch.isRetainedFrom(history, request.range().fromMillis());
+            findRange(history);
         } else {
             Response.Problem problem = checkCursor(history, cursor);
             if (problem != null) {
@@ -65,6 +82,30 @@ public final class ExportScan {
             nextCursor = new ExportCursor(nextOffset, endOffset, history.computeChecksumBefore(nextOffset));
         }
         return null;
+    }
+
+    private void findRange(HistoryReader history) {
+        endOffset = TimeSearch.findFirstOffset(history, request.range().toMillis());
+        if (selectsSealedWindow) {
+            WindowRecord window = WindowRecord.findByWindow(history, keyHasher, request.window());
+            endOffset = window == null ? 0 : Math.min(endOffset, window.endOffset());
+            minOffset = window == null ? 0 : window.startOffset();
+        }
+        long fromMillis = request.range().fromMillis();
+        if (request.window() == SettlementWindow.NONE) {
+            nextOffset = TimeSearch.findFirstOffset(history, fromMillis);
+            truncated = !TimeSearch.isRetainedFrom(history, fromMillis);
+        } else {
+            // The search for the oldest record could read the archive, although the window is recent.
+            nextOffset = Math.max(
+                    minOffset,
+                    fromMillis <= 0 ? history.getFirstOffset() : TimeSearch.findFirstOffset(history, fromMillis));
+            truncated = minOffset < history.getFirstOffset() && !TimeSearch.isRetainedFrom(history, fromMillis);
+        }
+    }
+
+    private boolean isSelected(int window) {
+        return request.window() == SettlementWindow.NONE || request.window() == window;
     }
 
     /** Returns the entries of all participants, because only the ledger knows who holds an account. */
@@ -156,7 +197,8 @@ public final class ExportScan {
 
     private void addTransfer(TransferRecord transfer) {
         long account = request.account();
-        if (transfer.isVisibleTo(viewer)
+        if (isSelected(transfer.getWindow())
+                && transfer.isVisibleTo(viewer)
                 && (account == 0 || account == transfer.getPayer() || account == transfer.getPayee())) {
             transfers.add(new ExportedTransfer(
                     transfer.getFirstStep().timeMillis(), transfer.getEndMillis(), transfer.toResponse()));
@@ -165,6 +207,7 @@ public final class ExportScan {
 
     private void addEntry(@Nullable EntryRecord record) {
         if (record != null
+                && isSelected(record.entry().window())
                 && (request.account() == 0 || request.account() == record.account())
                 && (!readsTransfers || record.entry().type() == AccountEntry.Type.OPENING)) {
             entries.add(record);

@@ -2,8 +2,11 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.context.ShardWindows;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.PositionTable;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.Objects;
@@ -15,6 +18,7 @@ public final class HistoryAppender {
     private static final byte[] NO_DETAILS = {};
 
     private final MachineContext context;
+    private final ShardWindows windows;
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
     private final long[] entryRow = new long[EntryRow.MAX_WIDTH];
@@ -23,6 +27,7 @@ public final class HistoryAppender {
     public HistoryAppender(MachineContext context, HistoryWriter history) {
         this.context = context;
         this.history = history;
+        windows = context.getWindows();
     }
 
     public long getNextOffset() {
@@ -34,42 +39,88 @@ public final class HistoryAppender {
         return TransferRecords.findFirstMatch(history.findRecentRecords(keyHash), context.getShard(), filter);
     }
 
-    /** Records a change that {@code account} already reflects. Only an opening entry has no {@code id}. */
+    /** Records a change that {@code account} already reflects. Only an opening entry has no {@code id}. A credit gets the window in which it was sent. */
     public void appendEntry(Account account, AccountEntry.Type type, long amount, @Nullable TransferId id) {
-        setOrigin(account, id);
-        finishEntry(account, type, amount, EntryRow.WIDTH);
+        int window = type == AccountEntry.Type.CREDIT && id != null
+                ? windows.getSourceWindow(id.shard())
+                : windows.getOpenWindow();
+        setOrigin(account, id, window, 0);
+        finishEntry(account, type, amount, context.getRules().hasWindows() ? EntryRow.STAMPED_WIDTH : EntryRow.WIDTH);
     }
 
-    /** Like {@link #appendEntry}, for a credit that must prove the commit of the group with {@code groupNumber}. */
-    public void appendLegCredit(Account account, long amount, TransferId id, long groupNumber) {
-        setOrigin(account, id);
-        entryRow[EntryRow.GROUP_NUMBER] = groupNumber;
-        finishEntry(account, AccountEntry.Type.CREDIT, amount, EntryRow.LEG_CREDIT_WIDTH);
+    /**
+     * Like {@link #appendEntry}, for the credit of a leg, which has the {@code window} of its group's decision.
+     *
+     * @param groupNumber 0 unless the entry must prove the commit of that group
+     */
+    public void appendLegCredit(Account account, long amount, TransferId id, long groupNumber, int window) {
+        setOrigin(account, id, windows.clampStamp(window), groupNumber);
+        int level4Width = groupNumber == 0 ? EntryRow.WIDTH : EntryRow.LEG_CREDIT_WIDTH;
+        finishEntry(
+                account,
+                AccountEntry.Type.CREDIT,
+                amount,
+                context.getRules().hasWindows() ? EntryRow.STAMPED_WIDTH : level4Width);
     }
 
     /** Like {@link #appendEntry}, for an irrevocable credit that the payer's shard settled at its log time {@code sourceMillis}. */
     public void appendCredit(Account account, long amount, TransferId id, long sourceMillis) {
-        setOrigin(account, id);
-        entryRow[EntryRow.GROUP_NUMBER] = 0;
+        setOrigin(account, id, windows.getSourceWindow(id.shard()), 0);
         entryRow[EntryRow.CREDIT_DELAY_MILLIS] = context.getTimeMillis() - sourceMillis;
         finishEntry(account, AccountEntry.Type.CREDIT, amount, EntryRow.MAX_WIDTH);
     }
 
-    private void setOrigin(Account account, @Nullable TransferId id) {
+    private void setOrigin(Account account, @Nullable TransferId id, int window, long groupNumber) {
         entryRow[EntryRow.ACCOUNT] = account.getId();
         entryRow[EntryRow.TIME_MILLIS] = context.getTimeMillis();
         EntryRecord.setTransferId(entryRow, id);
+        entryRow[EntryRow.GROUP_NUMBER] = groupNumber;
+        entryRow[EntryRow.WINDOW] = window;
+    }
+
+    /** Fixes the window of a terminal transfer. Totals change only here, beside the row, so they always equal the export. */
+    private void assignWindow(TransferRecord transfer) {
+        if (transfer.getReason() != null) {
+            transfer.setWindow(SettlementWindow.NONE);
+            return;
+        }
+        int stamp = transfer.getWindow();
+        int window = stamp == SettlementWindow.NONE ? windows.getOpenWindow() : windows.clampStamp(stamp);
+        transfer.setWindow(window);
+        if (window != SettlementWindow.NONE && transfer.getPayer() != 0 && transfer.getPayee() != 0) {
+            transfer.addToPositions(windows.getUnsealedWindow(window).totals());
+        }
+    }
+
+    /** Records the range and the {@code totals} of a window that this shard has sealed. */
+    public void appendWindow(int window, long startOffset, PositionTable totals) {
+        long endOffset = history.getNextOffset();
+        int partCount = 0;
+        for (long[] rows : totals.splitRows(WindowRecord.MAX_ROWS_PER_PART)) {
+            record.clear();
+            WindowRecord.writePart(rows, record);
+            appendIndexedRecord(WindowRecord.hashKey(context.getKeyHasher(), window, ++partCount));
+        }
+        record.clear();
+        new WindowRecord(window, startOffset, endOffset, partCount, context.getTimeMillis()).writeTo(record);
+        appendIndexedRecord(WindowRecord.hashKey(context.getKeyHasher(), window, 0));
     }
 
     /** Records a terminal transfer and returns its offset. */
     public long appendTransfer(TransferRecord transfer) {
+        assignWindow(transfer);
+        return appendTransferWithoutWindow(transfer);
+    }
+
+    /** Like {@link #appendTransfer}, but neither stamps {@code transfer} nor counts it. */
+    public long appendTransferWithoutWindow(TransferRecord transfer) {
         if (!context.getRules().storesHistoryRows()) {
             record.clear();
             Level2HistoryFormat.writeTransfer(transfer, record);
             return appendIndexedRecord(transfer.getKeyHash());
         }
         int rowType = StoredTransferRow.fillRow(transfer.values, transferRow);
-        int width = StoredTransferRow.getWidth(transferRow);
+        int width = StoredTransferRow.getWidth(transferRow, context.getRules());
         byte[] details = Objects.requireNonNullElse(transfer.details, NO_DETAILS);
         long offset = history.appendIndexedRow(transfer.getKeyHash(), rowType, transferRow, width, details);
         context.getStateHash().add(offset + transfer.getKeyHash(), transferRow, width);

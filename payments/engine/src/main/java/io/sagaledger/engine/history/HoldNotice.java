@@ -2,6 +2,7 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
@@ -73,6 +74,7 @@ record HoldNotice(TransferId id, int payerParticipantId, int payeeParticipantId,
                         .filter(step -> !LATER_STEPS.contains(step.name()))
                         .toList(),
                 TransferAttributes.of(hold.metadata(), hold.attributes().voidable()),
-                false);
+                false,
+                SettlementWindow.NONE);
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.RowField;
 import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
 import io.sagaledger.model.operation.transfer.EventSubscribers;
@@ -83,9 +84,9 @@ public final class StoredTransferRow {
         return rowType;
     }
 
-    /** Returns the width of what {@link #fillRow} put in {@code row}. */
-    static int getWidth(long[] row) {
-        return getStampsEnd(getStampCount(row[STAMP_NUMBERS])) + FIELDS.length;
+    /** Returns the width of what {@link #fillRow} put in {@code row}. Levels 3 and 4 omit the last field, the window. */
+    static int getWidth(long[] row, LevelRules rules) {
+        return getStampsEnd(getStampCount(row[STAMP_NUMBERS])) + FIELDS.length - (rules.hasWindows() ? 0 : 1);
     }
 
     /** Sets the stored fields and the stamps of the {@link TransferRow} in {@code values}. */

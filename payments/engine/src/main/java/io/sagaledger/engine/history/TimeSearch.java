@@ -71,10 +71,14 @@ public final class TimeSearch {
         return timeMillis[0] == NO_TIME ? Long.MAX_VALUE : timeMillis[0];
     }
 
-    /** Implements {@link RecordTimeReader}. It includes the operator's writes and the keys of updates, because a shard may have no other records. */
+    /** Implements {@link RecordTimeReader}. It includes the operator's writes, sealed windows and the keys of updates, because a shard may have no other records. */
     public static long readAppendMillis(HistoryRecord record) {
         if (OperatorWriteRecord.isOperatorWrite(record)) {
             return OperatorWriteRecord.readTimeMillis(record);
+        }
+        WindowRecord window = WindowRecord.readIfWindow(record);
+        if (window != null) {
+            return window.timeMillis();
         }
         UpdateKeyRecord update = UpdateKeyRecord.readIfUpdateKey(record);
         return update != null ? update.timeMillis() : getTimeMillis(record);

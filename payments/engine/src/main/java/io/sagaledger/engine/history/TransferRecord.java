@@ -6,9 +6,11 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
 import io.sagaledger.model.TransferId;
@@ -169,6 +171,19 @@ public class TransferRecord {
         TransferRow.FEE.set(values, fee);
     }
 
+    public final int getWindow() {
+        return (int) TransferRow.WINDOW.get(values);
+    }
+
+    public final void setWindow(int window) {
+        TransferRow.WINDOW.set(values, window);
+    }
+
+    /** The stamp of a transfer in flight is provisional, because its payee's shard can refuse it. */
+    private int getReportedWindow() {
+        return getState().isTerminal() ? getWindow() : SettlementWindow.NONE;
+    }
+
     public final TransferState getState() {
         return TransferState.CODES.get((int) TransferRow.STATE.get(values));
     }
@@ -269,6 +284,17 @@ public class TransferRecord {
         return end == null ? getLastStepMillis() : end.timeMillis();
     }
 
+    /** Adds this completed payment to {@code positions}. */
+    public final void addToPositions(PositionTable positions) {
+        // A credit that a recovery of level 2 listed names no participant, and counts for the operator.
+        positions.addPayment(
+                getPayerParticipantId(),
+                Math.max(0, getPayeeParticipantId()),
+                getCurrencyNumber(),
+                getCapturedAmount(),
+                getFee());
+    }
+
     public final TransferTerms toTerms() {
         // Only the retry of a missing debit completes a hold without an accept, and it holds just the captured amount.
         boolean heldCapturedAmount =
@@ -325,7 +351,8 @@ public class TransferRecord {
                 StepStamps.listSteps(
                         TransferRow.STAMP_NUMBERS.get(values), new Row(values, 0), TransferRow.getColumnCount(0)),
                 decoded.attributes(),
-                isApprovalRequested(ApprovalRole.PAYEE));
+                isApprovalRequested(ApprovalRole.PAYEE),
+                getReportedWindow());
     }
 
     /** Like {@link #toResponse}, as a {@link TransferResponseRow}. */
@@ -340,7 +367,12 @@ public class TransferRecord {
                 target, getPayer(), getPayee(), getPayerParticipantId(), getReportedPayeeParticipantId());
         TransferResponseRow.setAmounts(target, getCurrencyNumber(), getAmount(), getReportedFee(), getCapturedAmount());
         TransferResponseRow.setProgress(
-                target, getState(), getReason(), isApprovalRequested(ApprovalRole.PAYEE), getDeadlineMillis());
+                target,
+                getState(),
+                getReason(),
+                isApprovalRequested(ApprovalRole.PAYEE),
+                getDeadlineMillis(),
+                getReportedWindow());
     }
 
     /** Returns {@link Response.Transfer#UNKNOWN_PARTICIPANT} until the saga has reached its payee. */

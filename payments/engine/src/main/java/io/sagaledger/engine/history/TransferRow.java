@@ -6,6 +6,7 @@ import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.StepStamps;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The one layout of a transfer: in its working copy, in the table of sagas in flight, in a checkpoint and, without the working
@@ -47,7 +48,10 @@ public final class TransferRow {
     public static final RowField DEADLINE_MILLIS = LAYOUT.addField(Long.SIZE);
 
     /** In the form of {@link CurrencyCodes}. */
-    public static final RowField CURRENCY = LAYOUT.addField(Long.SIZE);
+    public static final RowField CURRENCY = LAYOUT.addField(Integer.SIZE);
+
+    /** The settlement window, from the start of the credit on, or 0. {@link StoredTransferRow} stores it after the other fields. */
+    public static final RowField WINDOW = LAYOUT.addWorkingField(Integer.SIZE);
 
     /** The halves of a key that is a UUID, unless the transfer has {@link SagaDetails} outside its row. */
     public static final RowField KEY_HIGH_BITS = LAYOUT.addField(Long.SIZE);
@@ -73,7 +77,8 @@ public final class TransferRow {
 
     /** The history keeps the key hash and the stamps apart from these. */
     static List<RowField> listStoredFields() {
-        return LAYOUT.listStoredFields();
+        return Stream.concat(LAYOUT.listStoredFields().stream(), Stream.of(WINDOW))
+                .toList();
     }
 
     /** Returns the width of a row with {@code stampCount} stamps. */

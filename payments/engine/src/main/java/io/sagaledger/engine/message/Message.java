@@ -45,6 +45,14 @@ public sealed interface Message extends MachineMessage {
     /** Returns an irrevocable {@code credit} whose account a forced recovery has lost, replaced or closed. */
     record RefusedCredit(Losses.Transfer credit) implements Message {}
 
+    /**
+     * Tells how far the sender is in closing settlement windows. The control shard sends only {@code openWindow}.
+     *
+     * @param firstRecoveredWindow the first window that a recovery in progress can change, or 0
+     */
+    record WindowProgress(int openWindow, int drainedWindow, int sealedWindow, int firstRecoveredWindow)
+            implements Message {}
+
     /** Replicates a change that the control shard has applied. */
     record SettingsChange(Request.SettingsWrite write) implements Message {}
 

@@ -47,6 +47,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int BARRIER = 61;
     private static final int BARRIER_REPLY = 62;
     private static final int REFUSED_CREDIT = 63;
+    private static final int WINDOW_PROGRESS = 100;
 
     private MessageCodec() {}
 
@@ -135,6 +136,13 @@ public final class MessageCodec implements RecordFormat<Message> {
                 legId.writeTo(writer);
                 writer.writeBoolean(resolved);
             }
+            case Message.WindowProgress progress -> {
+                writer.writeByte(WINDOW_PROGRESS);
+                writer.writeVarLong(progress.openWindow());
+                writer.writeVarLong(progress.drainedWindow());
+                writer.writeVarLong(progress.sealedWindow());
+                writer.writeVarLong(progress.firstRecoveredWindow());
+            }
             case Message.RecountRequest(String currency) -> {
                 writer.writeByte(RECOUNT_REQUEST);
                 writer.writeString(currency);
@@ -219,6 +227,9 @@ public final class MessageCodec implements RecordFormat<Message> {
             case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(Settings.readFrom(reader));
             case MISSING_LEG ->
                 new Message.MissingLeg(TransferId.readFrom(reader), TransferId.readFrom(reader), reader.readBoolean());
+            case WINDOW_PROGRESS ->
+                new Message.WindowProgress(
+                        reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
             case RECOUNT_REQUEST -> new Message.RecountRequest(reader.readString());
             case RECOUNT -> new Message.Recount(reader.readString(), reader.readVarLong());
             case RECOUNT_REPLY ->

@@ -28,6 +28,9 @@ public record StepRequest(Row row) implements Message.WithRow {
     /** Above the definition's code, that column has the sender's log time in units of {@link #TIME_UNIT_MILLIS}, or 0 before level 4. */
     private static final int DEFINITION_BITS = 8;
 
+    /** Above the step's code, that column has the settlement window of a leg's credit, or 0. */
+    private static final int STEP_BITS = 8;
+
     private static final long TIME_UNIT_MILLIS = 16_384;
 
     public static StepRequest create(int definitionCode, Step.Name step, int slot, TransferId id) {
@@ -80,7 +83,20 @@ public record StepRequest(Row row) implements Message.WithRow {
     }
 
     public Step.Name getStep() {
-        return Step.Name.CODES.get(row.getInt(STEP));
+        return Step.Name.CODES.get(getStepCode());
+    }
+
+    private int getStepCode() {
+        return (int) (row.get(STEP) & ((1 << STEP_BITS) - 1));
+    }
+
+    public StepRequest setWindow(int window) {
+        row.set(STEP, ((long) window << STEP_BITS) | getStepCode());
+        return this;
+    }
+
+    public int getWindow() {
+        return (int) (row.get(STEP) >>> STEP_BITS);
     }
 
     public TransferId getId(int sourceShard) {
@@ -118,7 +134,7 @@ public record StepRequest(Row row) implements Message.WithRow {
             StepReply target, long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
         Row reply = target.row();
         reply.set(StepReply.DEFINITION, getDefinitionCode());
-        reply.set(StepReply.STEP, row.get(STEP));
+        reply.set(StepReply.STEP, getStepCode());
         reply.set(StepReply.GROUP_NUMBER, row.get(GROUP_NUMBER));
         reply.set(StepReply.SLOT, row.get(SLOT));
         reply.set(StepReply.SEQUENCE, row.get(SEQUENCE));

@@ -152,7 +152,8 @@ public final class LostDebits {
         saga.setStep(Step.Name.CHECK, state.context.getStamp());
         saga.setStep(Step.Name.SETTLE, state.context.getStamp());
         state.sagas.countTransfer(saga);
-        history.appendTransfer(saga);
+        // The booking has moved the money, so no position counts this transfer.
+        history.appendTransferWithoutWindow(saga);
         return new ApplyResult.Ready(saga.toResponse());
     }
 }

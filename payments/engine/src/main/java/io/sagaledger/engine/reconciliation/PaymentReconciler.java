@@ -13,6 +13,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
+import io.sagaledger.engine.window.WindowCloser;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
@@ -49,9 +50,15 @@ public final class PaymentReconciler implements ChannelReconciler {
     private final SagaEngine engine;
     private final CreditRepeater creditRepeater;
     private final GroupReconciler groups;
+    private final WindowCloser windowCloser;
 
     public PaymentReconciler(
-            MachineState state, SagaEngine engine, CreditRepeater creditRepeater, GroupReconciler groups) {
+            MachineState state,
+            SagaEngine engine,
+            CreditRepeater creditRepeater,
+            GroupReconciler groups,
+            WindowCloser windowCloser) {
+        this.windowCloser = windowCloser;
         this.groups = groups;
         this.creditRepeater = creditRepeater;
         this.state = state;
@@ -78,7 +85,7 @@ public final class PaymentReconciler implements ChannelReconciler {
 
     @Override
     public long selectStartMillis(int peerShard, long divergenceMillis) {
-        long oldestMillis = state.sagas.getStatistics().oldestActiveMillis();
+        long oldestMillis = state.sagas.getOldestActivationMillis();
         long startMillis = Math.min(divergenceMillis, oldestMillis == 0 ? END_OF_TIME : oldestMillis);
         startMillis = Math.min(startMillis, groups.selectStartMillis());
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
@@ -285,6 +292,7 @@ public final class PaymentReconciler implements ChannelReconciler {
 
     @Override
     public void awaitPeer(int peerShard, long generation) {
+        windowCloser.markRecovered();
         if (defersAborts() && !involvesControlShard(peerShard)) {
             state.awaitedPeers.addPeer(peerShard, generation);
         } else if (context.getRules().recountsIssuance() && isControlShard(peerShard)) {
@@ -312,16 +320,19 @@ public final class PaymentReconciler implements ChannelReconciler {
                 groups.groupResumer().run();
             });
         }
+        windowCloser.applyResumption(peerShard);
     }
 
     @Override
     public void applyCompletion() {
         state.settings.applyVersionJump();
+        windowCloser.applyCompletion();
     }
 
     @Override
     public void applyChannelReset(int peerShard) {
         state.losses.setReconciling(peerShard, false);
+        windowCloser.markRecovered();
         if (isControlShard(context.getShard())) {
             // The snapshot ends the peer's wait for recounts. Earlier levels have none, and sent it first.
             boolean sendsRecounts = context.getRules().recountsIssuance();

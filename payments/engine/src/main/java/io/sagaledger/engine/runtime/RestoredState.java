@@ -22,6 +22,7 @@ public final class RestoredState {
         this.config = config;
         runtime = RuntimeState.restore(config.shard(), FeatureLevelConfig.DEFAULT, chunks);
         machine = new DetachedState(config, chunks);
+        machine.markWindowsRecovered();
     }
 
     public DetachedState getMachine() {

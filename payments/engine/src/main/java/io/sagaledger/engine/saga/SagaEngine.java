@@ -9,6 +9,7 @@ import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -309,6 +310,7 @@ public final class SagaEngine {
                         saga.getKeyHash())
                 .setGroupNumber(
                         saga.getDefinition().isLeg() ? stepContext.legs().getGroupNumber(saga) : 0)
+                .setWindow(saga.getDefinition().isLeg() ? saga.getWindow() : SettlementWindow.NONE)
                 .setSenderMillis(context.getRules().measuresPeerLead() ? context.getTimeMillis() : 0)
                 .setTerms(saga.getPayer(), saga.getPayee(), saga.getCurrencyNumber(), saga.getCapturedAmount());
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.saga;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
@@ -12,6 +13,7 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.RefundFilter;
+import io.sagaledger.engine.table.WindowRegistry;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
@@ -21,6 +23,7 @@ import io.sagaledger.ledger.table.TableScan;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -64,6 +67,9 @@ public final class SagaTable {
 
     /** By state code. The terminal states count every transfer that ever reached them. */
     private long[] stateCounts = new long[TransferState.values().length];
+
+    /** By settlement window, the sagas in flight that are stamped with it. */
+    private final IntIntHashMap countsByWindow = new IntIntHashMap();
 
     private long lastSequence;
 
@@ -332,11 +338,21 @@ public final class SagaTable {
         return deadlines.getFirstDeadline();
     }
 
+    public boolean hasSagaInWindow(int window) {
+        return countsByWindow.containsKey(window);
+    }
+
+    private void countWindow(int window, int sign) {
+        if (window != SettlementWindow.NONE && countsByWindow.addTo(window, sign) == 0) {
+            countsByWindow.remove(window);
+        }
+    }
+
     public long getInFlightCount() {
         return getCount(TransferState.APPROVING) + getCount(TransferState.HELD) + getCount(TransferState.CREDITING);
     }
 
-    public SagaStatistics getStatistics() {
+    public SagaStatistics getStatistics(WindowRegistry windows) {
         return new SagaStatistics(
                 ledger.getAccountCount(),
                 getInFlightCount(),
@@ -347,7 +363,9 @@ public final class SagaTable {
                 getCount(TransferState.COMPENSATED),
                 context.getFencedDecisionCount(),
                 getOldestActivationMillis(),
-                Math.min(getNextDeadlineMillis(), deferredDeadlines.getFirstDeadline()));
+                Math.min(getNextDeadlineMillis(), deferredDeadlines.getFirstDeadline()),
+                windows.getOpenWindow(),
+                windows.getClosingSinceMillis());
     }
 
     /** Starts a scan that adds the present holds to {@code audit}. */
@@ -427,13 +445,15 @@ public final class SagaTable {
         }
     }
 
-    private long getOldestActivationMillis() {
+    /** Returns 0 if no saga is active. */
+    public long getOldestActivationMillis() {
         int slot = activeSagas.getFirstSlot();
         return slot == SlotTable.NO_SLOT ? 0 : loadSaga(slot).getActivation().timeMillis();
     }
 
     private void indexSaga(Saga saga) {
         keyIndex.add(saga.getKeyHash(), saga.slot);
+        countWindow(saga.getWindow(), 1);
         countUsage(saga, 1);
         indexParties(saga);
     }
@@ -478,6 +498,7 @@ public final class SagaTable {
         }
         TransferState previousState = SagaRow.getState(row);
         stateCounts[previousState.getCode()]--;
+        countWindow((int) TransferRow.WINDOW.get(row), -1);
         updateIndexes(saga, row, canExpire(row), isActive(previousState));
         PartyIndex previousIndex = findPartyIndex(saga.getKind(), previousState);
         boolean reindexed = !Objects.equals(previousIndex, findPartyIndex(saga.getKind(), saga.getState()))
@@ -492,6 +513,7 @@ public final class SagaTable {
             countUsage(saga, -1);
         } else {
             row.copyFrom(saga.getValues(), SagaRow.COLUMN_COUNT);
+            countWindow(saga.getWindow(), 1);
             if (reindexed) {
                 indexParties(saga);
             }

@@ -39,11 +39,13 @@ import io.sagaledger.engine.table.PeerLead;
 import io.sagaledger.engine.table.RecentUpdates;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.SequenceRange;
+import io.sagaledger.engine.table.WindowRegistry;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
@@ -87,6 +89,7 @@ public final class MachineState {
     public final QuotaAllowances quotaAllowances;
     public final QuotaPools quotaPools;
     public final RecentUpdates recentUpdates;
+    public final WindowRegistry windowRegistry;
 
     /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
     public final NavigableSet<Long> suspendedGroupNumbers = new TreeSet<>();
@@ -123,6 +126,7 @@ public final class MachineState {
         losses = new LossTable(context, config.scratchSpace());
         peerLead = new PeerLead(context);
         barriers = new CreditBarriers(context, sagas::getLastSequence);
+        windowRegistry = new WindowRegistry(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
@@ -174,6 +178,16 @@ public final class MachineState {
 
     public Response.Account describeAccount(Account account) {
         return account.toResponse(settings.getSettings(), context.getTimeMillis());
+    }
+
+    /** Sums all settled payments of {@code participantId}, which may be {@link Response.Positions#ALL_PARTICIPANTS}. */
+    public PositionTable sumPositions(int participantId) {
+        var positions = new PositionTable();
+        positions.addRows(ledger.getSealedPositions().copyRows(participantId));
+        context.getWindows()
+                .listUnsealedWindows()
+                .forEach(window -> positions.addCountedRows(window.totals().copyRows(participantId)));
+        return positions;
     }
 
     public long getKeyCutoffMillis() {
@@ -271,6 +285,10 @@ public final class MachineState {
             allowance.writeRecountState(writer);
             getIssuancePools().forEach(pool -> pool.writeRecount(writer));
         }
+        if (context.getRules().hasWindows()) {
+            context.getWindows().writeTo(writer);
+            windowRegistry.writeTo(writer);
+        }
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -331,6 +349,10 @@ public final class MachineState {
             if (state.context.getRules().recountsIssuance()) {
                 state.allowance.restoreRecountState(reader);
                 state.getIssuancePools().forEach(pool -> pool.restoreRecount(reader));
+            }
+            if (state.context.getRules().hasWindows()) {
+                state.context.getWindows().restore(reader);
+                state.windowRegistry.restore(reader);
             }
         }
 

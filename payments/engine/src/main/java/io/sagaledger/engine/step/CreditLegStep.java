@@ -10,7 +10,6 @@ import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.ledger.Account;
-import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -41,11 +40,9 @@ public final class CreditLegStep implements RemoteAction {
         }
         TransferId id = request.getId(sourceShard);
         payee.creditFunds(request.getAmount());
-        if (context.legs().storesGroupNumber(request.getGroupNumber(), sourceShard)) {
-            context.history().appendLegCredit(payee, request.getAmount(), id, request.getGroupNumber());
-        } else {
-            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), id);
-        }
+        long storedNumber =
+                context.legs().storesGroupNumber(request.getGroupNumber(), sourceShard) ? request.getGroupNumber() : 0;
+        context.history().appendLegCredit(payee, request.getAmount(), id, storedNumber, request.getWindow());
         context.legs().recordCredit(request.getGroupNumber(), id.keyHash());
         return context.machine().answerRequest(request, 0, null, payee.getParticipantId());
     }

@@ -16,6 +16,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import java.util.Objects;
@@ -49,6 +50,10 @@ public final class CreditStep implements RemoteAction {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
+        // A leg already has the window of its group's decision.
+        if (saga.getWindow() == SettlementWindow.NONE) {
+            saga.setWindow(context.machine().getWindows().getOpenWindow());
+        }
         if (!context.losses().isEmpty() && SurvivingCredits.tryReuseCredit(saga, context)) {
             return StepResult.Progress.DONE;
         }
@@ -104,6 +109,7 @@ public final class CreditStep implements RemoteAction {
 
     private StepResult redirectToApproval(Saga saga, StepContext context) {
         saga.setCapturedAmount(0);
+        saga.setWindow(SettlementWindow.NONE);
         Account payer = context.getPayer(saga);
         // The operator's freeze ends approving sagas, but could not end this one while its credit request was
         // unanswered.

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.step;
 
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepContext;
@@ -29,17 +30,9 @@ public final class SettleStep {
         Account payer = context.getPayer(saga);
         payer.settleHold(saga.getCapturedAmount(), saga.getFee());
         saga.settledPayer = payer;
-        if (context.machine().getRules().countsPositions()) {
-            // A credit that a recovery of level 2 listed names no participant, and counts for the operator.
-            int payeeParticipantId = Math.max(0, saga.getPayeeParticipantId());
-            context.ledger()
-                    .getPositions()
-                    .addPayment(
-                            payer.getParticipantId(),
-                            payeeParticipantId,
-                            saga.getCurrencyNumber(),
-                            saga.getCapturedAmount(),
-                            saga.getFee());
+        LevelRules rules = context.machine().getRules();
+        if (rules.countsPositions() && !rules.hasWindows()) {
+            saga.addToPositions(context.ledger().getSealedPositions());
         }
         return StepResult.Progress.DONE;
     }

@@ -9,6 +9,7 @@ import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.ledger.table.ScratchTable;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +24,32 @@ public final class BookingReceipts {
             long account,
             String key,
             Stamp stamp,
+            int window,
             @Nullable Reason refusal) {
         private void writeTo(ByteWriter writer) {
             id.writeTo(writer);
             writer.writeVarLong(account);
+            if (window != SettlementWindow.NONE) {
+                // Levels 3 and 4 have no window, and no key is empty.
+                writer.writeString("");
+                writer.writeVarLong(window);
+            }
             writer.writeString(key);
             stamp.writeTo(writer, 0);
             writer.writeNullableCode(refusal);
         }
 
         private static Receipt readFrom(ByteReader reader) {
+            TransferId id = TransferId.readFrom(reader);
+            long account = reader.readVarLong();
+            String keyOrMarker = reader.readString();
+            int window = keyOrMarker.isEmpty() ? reader.readVarInt() : SettlementWindow.NONE;
             return new Receipt(
-                    TransferId.readFrom(reader),
-                    reader.readVarLong(),
-                    reader.readString(),
+                    id,
+                    account,
+                    keyOrMarker.isEmpty() ? reader.readString() : keyOrMarker,
                     Stamp.readFrom(reader, 0),
+                    window,
                     reader.readNullableCode(Reason.CODES));
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaDetails;
@@ -84,7 +85,7 @@ class StoredTransferRowTest {
                 true,
                 transfer.getKeyHash(),
                 rowType,
-                Arrays.copyOf(row, StoredTransferRow.getWidth(row)),
+                Arrays.copyOf(row, StoredTransferRow.getWidth(row, LevelRules.LEVEL_5)),
                 new ByteReader(new byte[0]));
     }
 }

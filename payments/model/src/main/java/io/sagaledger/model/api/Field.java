@@ -67,6 +67,7 @@ public enum Field {
     HISTORY_DAYS,
     ROLE,
     LEGS,
+    WINDOW,
     ARCHIVE_URL;
 
     private static final Map<String, Field> BY_NAME =

@@ -67,6 +67,10 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SearchKey;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.model.operation.window.CloseWindow;
+import io.sagaledger.model.operation.window.GetWindow;
+import io.sagaledger.model.operation.window.GetWindowTotals;
+import io.sagaledger.model.operation.window.ListWindows;
 import java.util.List;
 
 /** The table of all operations. The gateway derives its routes from it, and frames and log entries their decoding. */
@@ -119,6 +123,10 @@ public final class Operations {
             ListAccounts.SPEC,
             GetPositions.SPEC,
             GetUsage.SPEC,
+            CloseWindow.SPEC,
+            GetWindow.SPEC,
+            ListWindows.SPEC,
+            GetWindowTotals.SPEC,
             RegisterCurrency.SPEC,
             ListCurrencies.SPEC,
             GetAudit.SPEC,

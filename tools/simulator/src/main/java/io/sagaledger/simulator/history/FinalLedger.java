@@ -93,7 +93,7 @@ final class FinalLedger {
                 sequence,
                 entries.size());
         return sequence == 0
-                ? new AccountEntry(0, null, AccountEntry.Type.OPENING, 0, 0, 0, 0)
+                ? new AccountEntry(0, null, AccountEntry.Type.OPENING, 0, 0, 0, 0, 0)
                 : entries.get((int) sequence - 1);
     }
 

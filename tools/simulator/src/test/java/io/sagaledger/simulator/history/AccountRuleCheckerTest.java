@@ -111,7 +111,8 @@ class AccountRuleCheckerTest {
                         null,
                         List.of(),
                         TransferAttributes.NONE,
-                        creditApprovalRequested));
+                        creditApprovalRequested,
+                        0));
     }
 
     private void addUpdate(Principal principal, AccountStatus status) {

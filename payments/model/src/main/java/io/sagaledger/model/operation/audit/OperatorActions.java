@@ -40,6 +40,7 @@ import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.model.operation.window.CloseWindow;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -122,6 +123,7 @@ public final class OperatorActions {
                         .withNumber("fixed", write.schedule().fixed())
                         .withNumber("basis_points", write.schedule().basisPoints());
             case PutRetention write -> describeRetention(write);
+            case CloseWindow write -> new OperatorAction("close_window", "windows/" + write.window());
             default -> new OperatorAction(request.getSpec().toString(), "");
         };
     }

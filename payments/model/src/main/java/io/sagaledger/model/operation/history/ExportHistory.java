@@ -9,6 +9,7 @@ import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -19,6 +20,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.model.operation.window.GetWindow;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param range ignored for transfers and entries if there is a {@code cursor}, which is untrusted
  * @param account selects the transfers of one payer or payee, unless it is 0
+ * @param window selects the transfers and entries of one settlement window, unless it is 0
  */
 public record ExportHistory(
         int shard,
@@ -39,6 +42,7 @@ public record ExportHistory(
         TimeRange range,
         @Nullable String participant,
         long account,
+        int window,
         int limit,
         @Nullable ExportCursor cursor,
         boolean confirmed)
@@ -53,8 +57,8 @@ public record ExportHistory(
             Idempotency.NATURAL,
             ExportHistory::readFields,
             List.of(
-                    createRoute(Content.TRANSFERS, Field.FROM, Field.ACCOUNT),
-                    createRoute(Content.ENTRIES, Field.FROM, Field.DETAILS),
+                    createRoute(Content.TRANSFERS, Field.FROM, Field.ACCOUNT, Field.WINDOW),
+                    createRoute(Content.ENTRIES, Field.FROM, Field.DETAILS, Field.WINDOW),
                     createRoute(Content.BALANCES)));
 
     public static final int MAX_PAGE_SIZE = 1_000;
@@ -79,6 +83,19 @@ public record ExportHistory(
         public int getCode() {
             return code;
         }
+    }
+
+    /** Selects every window. */
+    public ExportHistory(
+            int shard,
+            Content content,
+            TimeRange range,
+            @Nullable String participant,
+            long account,
+            int limit,
+            @Nullable ExportCursor cursor,
+            boolean confirmed) {
+        this(shard, content, range, participant, account, SettlementWindow.NONE, limit, cursor, confirmed);
     }
 
     private static ApiRoute createRoute(Content content, Field... extraParameters) {
@@ -109,6 +126,7 @@ public record ExportHistory(
                 TimeRange.parseFields(fields),
                 FieldParsers.parseOptionalParticipant(fields),
                 fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0),
+                fields.hasValue(Field.WINDOW) ? GetWindow.parseWindow(fields, Field.WINDOW) : SettlementWindow.NONE,
                 parseLimit(fields),
                 cursor,
                 cursor == null || content == Content.BALANCES);
@@ -121,7 +139,7 @@ public record ExportHistory(
     public void readPage(RouteCall call, boolean includeDetails) {
         call.submitRequest(call.getPrincipal(), this, response -> {
             if (!confirmed && response instanceof Response.Problem problem && problem.code() != ErrorCode.OVERLOADED) {
-                new ExportHistory(shard, content, range, participant, account, limit, cursor, true)
+                new ExportHistory(shard, content, range, participant, account, window, limit, cursor, true)
                         .readPage(call, includeDetails);
             } else if (includeDetails && response instanceof Response.ExportPage page) {
                 addDetails(call, page);
@@ -142,7 +160,7 @@ public record ExportHistory(
                         .mapToObj(index -> rows.get(index).withEntry(entries.get(index)))
                         .toList()),
                 shorterLimit -> new ExportHistory(
-                                shard, content, range, participant, account, shorterLimit, cursor, confirmed)
+                                shard, content, range, participant, account, window, shorterLimit, cursor, confirmed)
                         .readPage(call, true));
     }
 
@@ -163,6 +181,7 @@ public record ExportHistory(
         range.writeTo(writer);
         writer.writeNullableString(participant);
         writer.writeVarLong(account);
+        writer.writeVarLong(window);
         writer.writeVarLong(limit);
         writer.writeNullable(cursor, ExportCursor::writeTo);
         writer.writeBoolean(confirmed);
@@ -175,6 +194,7 @@ public record ExportHistory(
                 TimeRange.readFrom(reader),
                 reader.readNullableString(),
                 reader.readVarLong(),
+                reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readNullable(ExportCursor::readFrom),
                 reader.readBoolean());

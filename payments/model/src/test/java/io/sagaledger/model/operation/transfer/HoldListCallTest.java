@@ -115,7 +115,8 @@ class HoldListCallTest {
                 null,
                 List.of(),
                 attributes,
-                false);
+                false,
+                0);
     }
 
     /** Each shard has its holds in the slots from 1, and the replies of a round arrive in any order. */
