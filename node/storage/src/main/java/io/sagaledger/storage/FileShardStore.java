@@ -1,5 +1,6 @@
 package io.sagaledger.storage;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
@@ -19,7 +20,6 @@ import io.sagaledger.storage.backup.ShardExporter;
 import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
-import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryExpiry;
@@ -41,6 +41,7 @@ import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -163,6 +164,7 @@ final class FileShardStore implements ShardStore, Closeable {
         context.postToWorker(() -> {
             expiry.advanceSecond();
             index.advanceSecond();
+            history.releaseRecentFrames();
             archiver.advanceSecond();
             localReads.advanceSecond(readsStalled);
             archiveReads.advanceSecond();
@@ -201,11 +203,18 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public List<HistoryRecord> findRecentRecords(long keyHash) {
-        return createReader(
-                        history.createMemoryView(),
-                        index.prepareRecentView(),
-                        archiver.createView(ArchiveCatalog.EMPTY, false))
-                .findRecentRecords(keyHash);
+        List<HistoryRecord> records = new ArrayList<>(1);
+        LongArrayList offsets = index.findRecentOffsets(keyHash);
+        for (int position = offsets.size() - 1; position >= 0 && offsets.get(position) >= firstKeyOffset; position--) {
+            HistoryRecord record = history.findBufferedRecord(offsets.get(position));
+            if (record == null) {
+                break;
+            }
+            if (record.keyHash() == keyHash) {
+                records.add(record);
+            }
+        }
+        return records;
     }
 
     @Override
@@ -284,15 +293,10 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     private ViewReader createReader(boolean awaitsArchive) {
-        return createReader(
-                history.createView(), index.prepareView(), archiver.createView(history.getCatalog(), awaitsArchive));
-    }
-
-    private ViewReader createReader(HistoryView view, IndexView indexView, ArchiveView archive) {
         return new ViewReader(
-                view,
-                indexView,
-                archive,
+                history.createView(),
+                index.prepareView(),
+                archiver.createView(history.getCatalog(), awaitsArchive),
                 context.keyHashPredictor(),
                 firstKeyOffset,
                 Pages.getStartOffset(expiry.findFirstUnexpiredPage()));

@@ -85,13 +85,6 @@ final class ViewReader implements HistoryReader {
         return results.isEmpty() ? null : results.getFirst();
     }
 
-    /** Returns the records with {@code keyHash} that the newest table has and whose keys may be unexpired. */
-    List<HistoryRecord> findRecentRecords(long keyHash) {
-        List<HistoryRecord> records = new ArrayList<>(1);
-        index.visitRecentOffsets(keyHash, createCollector(keyHash, firstKeyOffset, records));
-        return records;
-    }
-
     /** Returns the lowest offset at which a scan started. */
     OptionalLong getLowestScannedOffset() {
         return lowestScannedOffset == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lowestScannedOffset);
@@ -99,7 +92,13 @@ final class ViewReader implements HistoryReader {
 
     private List<HistoryRecord> listMatches(long keyHash, long minOffset) {
         List<HistoryRecord> records = new ArrayList<>(1);
-        visitCandidateOffsets(keyHash, minOffset, createCollector(keyHash, minOffset, records));
+        visitCandidateOffsets(keyHash, minOffset, offset -> {
+            HistoryRecord record = readMatch(keyHash, minOffset, offset);
+            if (record != null) {
+                records.add(record);
+            }
+            return true;
+        });
         return records;
     }
 
@@ -115,16 +114,6 @@ final class ViewReader implements HistoryReader {
                 keyHash, firstIndexedOffset, offset -> offset < firstIndexedOffset || distinctVisitor.test(offset))) {
             archive.visitCandidateOffsets(keyHash, new OffsetRange(minOffset, firstIndexedOffset), distinctVisitor);
         }
-    }
-
-    private LongPredicate createCollector(long keyHash, long minOffset, List<HistoryRecord> records) {
-        return offset -> {
-            HistoryRecord record = readMatch(keyHash, minOffset, offset);
-            if (record != null) {
-                records.add(record);
-            }
-            return true;
-        };
     }
 
     /** Returns the record at {@code offset} if it is in the view, is not before {@code minOffset} and has {@code keyHash}. */

@@ -80,6 +80,23 @@ class HistoryTest {
     }
 
     @Test
+    void findsRecentRowsInStoredBlocksAndInTheTableThatHasJustFilled() {
+        byte[] noContent = {};
+        for (long number = 1; number <= 3_000; number++) {
+            node.store.appendIndexedRow(number, 1, new long[] {number}, 1, noContent);
+            node.store.appendRow(2, new long[] {0}, 1);
+
+            // A table has at least two keys, so the previous key is in one of the two newest.
+            for (long key = Math.max(1, number - 1); key <= number; key++) {
+                assertThat(node.store.findRecentRecords(key))
+                        .extracting(record -> record.row()[0])
+                        .containsExactly(key);
+            }
+            assertThat(node.store.findRecentRecords(-number)).isEmpty();
+        }
+    }
+
+    @Test
     void rejectsEveryOffsetAtWhichNoRecordStarts() {
         List<Long> offsets = new ArrayList<>();
         for (int entry = 0; entry < 120; entry++) {

@@ -106,10 +106,15 @@ final class Section {
     }
 
     HistoryRecord readRecord(int row) {
-        byte[] sectionBytes = loadBytes(row);
         if (allValues == null && ++readCount > MAX_POINT_READ_COUNT) {
-            allValues = decodeRows(sectionBytes, 0, rowCount);
+            allValues = decodeRows(loadBytes(row), 0, rowCount);
         }
+        return readSingleRecord(row);
+    }
+
+    /** Decodes no other row. */
+    HistoryRecord readSingleRecord(int row) {
+        byte[] sectionBytes = loadBytes(row);
         long[] values = allValues != null ? allValues : decodeRows(sectionBytes, row, 1);
         int valueStart = allValues != null ? row * Shapes.getColumnCount(shape) : 0;
         return Shapes.createRecord(

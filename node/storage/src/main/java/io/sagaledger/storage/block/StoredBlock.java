@@ -71,6 +71,12 @@ public final class StoredBlock implements BlockRecords {
     }
 
     @Override
+    public HistoryRecord readSingleRecord(int index) {
+        locateRecord(index);
+        return sections[locatedShapeIndex].readSingleRecord(locatedRow);
+    }
+
+    @Override
     public long readColumn(int index, int column) {
         locateRecord(index);
         return sections[locatedShapeIndex].readValue(locatedRow, Shapes.FIRST_ROW_COLUMN + column);

@@ -8,6 +8,7 @@ import io.sagaledger.storage.task.ShardContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The appending end of a shard's history, which is a stream of {@link Frame}s that may span pages. Rows collect in the open block, and so
@@ -21,6 +22,7 @@ public final class HistoryLog {
     private final int bufferBytes;
     private final int blockRecordCount;
     private final ByteWriter frameHeader = new ByteWriter();
+    private final RecentFrames recentFrames = new RecentFrames();
     /** The shards of a worker share an encoder, so that its buffers stay in the cache. */
     private static final ThreadLocal<BlockEncoder> ENCODER = ThreadLocal.withInitial(BlockEncoder::new);
 
@@ -71,6 +73,7 @@ public final class HistoryLog {
     }
 
     private void moveToEnd(HistoryState state) {
+        releaseRecentFrames();
         currentPage = state.getEndPage();
         writtenEndPage = currentPage;
         submittedEndPage = currentPage;
@@ -118,9 +121,33 @@ public final class HistoryLog {
         return new HistoryView(files, firstPage, getNextOffset(), segmentEnds, buffers, openBlock.getPrefix());
     }
 
-    /** Returns a local view of the buffered pages, which reads no file. */
-    public HistoryView createMemoryView() {
-        return createLocalView().dropPagesBefore(buffers.getFirst().firstPage());
+    /** Returns the record at {@code offset}, or null unless it is retained and in memory. It is valid until the next append. */
+    public @Nullable HistoryRecord findBufferedRecord(long offset) {
+        Frame frame = offset >= getStreamEndOffset()
+                ? new Frame(getStreamEndOffset(), getNextOffset(), openBlock.getPrefix())
+                : findBufferedFrame(offset);
+        return frame == null
+                ? null
+                : RecordCursor.restoreKeyHash(
+                        frame.records().readSingleRecord((int) (offset - frame.offset())), context.keyHashPredictor());
+    }
+
+    private @Nullable Frame findBufferedFrame(long offset) {
+        Frame frame = recentFrames.findFrame(offset);
+        if (frame == null) {
+            var cursor = new RecordCursor(
+                    createLocalView().dropPagesBefore(buffers.getFirst().firstPage()), context.keyHashPredictor());
+            if (cursor.seekTo(offset)) {
+                frame = cursor.getFrame();
+                recentFrames.addFrame(frame);
+            }
+        }
+        return frame;
+    }
+
+    /** Frees the frames of {@link #findBufferedRecord}, each of which keeps the buffers of its time. */
+    public void releaseRecentFrames() {
+        recentFrames.clear();
     }
 
     public ArchiveCatalog getCatalog() {
@@ -293,6 +320,7 @@ public final class HistoryLog {
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
+            releaseRecentFrames();
             segmentEnds = HistoryState.dropSegmentEndsBefore(segmentEnds, page, catalog);
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }

@@ -129,7 +129,15 @@ public final class RecordCursor implements HistoryReader.ScannedRecord {
 
     @Override
     public HistoryRecord readRecord() {
-        HistoryRecord stored = frame.records().readRecord(recordIndex);
+        return restoreKeyHash(frame.records().readRecord(recordIndex), keyHashPredictor);
+    }
+
+    /** Returns the frame of the last {@link #seekTo} or {@link #moveToNext}. */
+    Frame getFrame() {
+        return frame;
+    }
+
+    static HistoryRecord restoreKeyHash(HistoryRecord stored, KeyHashPredictor keyHashPredictor) {
         if (!stored.indexed() || !stored.hasRow()) {
             return stored;
         }

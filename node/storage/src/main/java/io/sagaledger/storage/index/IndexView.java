@@ -105,11 +105,6 @@ public final class IndexView {
         return true;
     }
 
-    /** Like {@link #visitCandidateOffsets}, for the newest table alone. */
-    public void visitRecentOffsets(long keyHash, LongPredicate visitor) {
-        visitSource(tables[tables.length - 1], Fingerprints.computeFingerprint(keyHash), visitor);
-    }
-
     /** Includes the keys of dropped records that no merge has removed yet. */
     public long estimateKeyCount() {
         return MergePolicy.countKeys(runs)

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.index;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryLog;
@@ -8,6 +9,7 @@ import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,9 @@ public final class KeyIndex {
     private final List<Run> runs = new ArrayList<>();
     private final List<OffsetRange> unindexedRanges = new ArrayList<>();
     private RecentKeys activeTable;
+
+    private final LongArrayList recentOffsets = new LongArrayList();
+    private final LongConsumer recentOffsetCollector = recentOffsets::add;
 
     /** The tables that wait to be written together. Fewer and larger runs need fewer merges. */
     private final List<RecentKeys> fullTables = new ArrayList<>();
@@ -168,10 +173,24 @@ public final class KeyIndex {
         return view;
     }
 
-    /** Returns a view for {@link IndexView#visitRecentOffsets} alone. */
-    public IndexView prepareRecentView() {
-        activeTable.linkEntries();
-        return view;
+    /**
+     * Returns, in ascending order, the candidate offsets of {@code keyHash} in the newest table, or else in the one before it, because the
+     * newest may have just started. The result is valid until the next call.
+     */
+    public LongArrayList findRecentOffsets(long keyHash) {
+        long fingerprint = Fingerprints.computeFingerprint(keyHash);
+        recentOffsets.elementsCount = 0;
+        collectOffsets(activeTable, fingerprint);
+        if (recentOffsets.isEmpty() && tables.size() > 1) {
+            collectOffsets(tables.get(tables.size() - 2), fingerprint);
+        }
+        Arrays.sort(recentOffsets.buffer, 0, recentOffsets.size());
+        return recentOffsets;
+    }
+
+    private void collectOffsets(RecentKeys table, long fingerprint) {
+        table.linkEntries();
+        table.findOffsets(fingerprint, recentOffsetCollector);
     }
 
     /** Returns a view for statistics only. Thread-safe. */
