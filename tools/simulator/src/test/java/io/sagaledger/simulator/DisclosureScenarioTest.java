@@ -18,6 +18,7 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -30,6 +31,7 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -241,6 +243,31 @@ class DisclosureScenarioTest {
 
         for (CreateTransfer request : requests.subList(1, requests.size())) {
             scenario.runUntil(scenario.submitRequest("s1n1", request)::hasResult, 350 * MILLISECOND);
+        }
+    }
+
+    @Test
+    void countsACreditInTransitAsPaidAtACut() {
+        CreateTransfer attested = createTransfer(payee);
+        List<Operation> accountReads = new ArrayList<>();
+        List<Operation> audits = new ArrayList<>();
+        for (int count = 0; count < 50; count++) {
+            scenario.submitRequest(
+                    "s1n1", scenario.createTransfer(payer, payee, 1).withAttestation(attested.attestation()));
+            accountReads.add(scenario.submitRequest("s3n1", new GetAccounts(new long[] {payer, payee})));
+            audits.add(scenario.submitRequest("s3n1", new GetAudit(count % 10 == 0)));
+            scenario.runFor(20 * MILLISECOND);
+        }
+
+        for (Operation read : accountReads) {
+            List<Response.Account> accounts = ((Response.Accounts) scenario.awaitResponse(read)).accounts();
+            assertThat(accounts.getFirst().balance() + accounts.getLast().balance())
+                    .isEqualTo(2 * Scenario.OPENING_BALANCE);
+        }
+        for (Operation audit : audits) {
+            assertThat(((Response.Audit) scenario.awaitResponse(audit)).currencies())
+                    .containsValue(
+                            new Response.Audit.Totals(2 * Scenario.OPENING_BALANCE, 2 * Scenario.OPENING_BALANCE, 0));
         }
     }
 
