@@ -1,13 +1,13 @@
 package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.http.TokenHasher;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.Tokens;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * serves all waiting requests. Confined to one event loop.
  */
 final class Authenticator {
-    private static final String SCHEME_PREFIX = "Bearer ";
 
     private final byte[] operatorTokenHash;
     private final SettingsCache settings;
@@ -44,7 +43,7 @@ final class Authenticator {
 
     /** Calls one of the callbacks, possibly during this call, unless {@code exchange} closes first. */
     void authenticateToken(Exchange exchange, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
-        String tokenHash = hashBearerToken(exchange.getHead().authorization());
+        String tokenHash = exchange.findTokenHash();
         if (tokenHash == null) {
             onFailure.accept(
                     ApiException.of(ErrorCode.UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required"));
@@ -60,11 +59,7 @@ final class Authenticator {
 
     /** Checks the token of an authenticated request again, after a confirmed settings read or its failure. */
     void confirmToken(Exchange exchange, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
-        awaitSettings(
-                exchange,
-                Objects.requireNonNull(hashBearerToken(exchange.getHead().authorization())),
-                onSuccess,
-                onFailure);
+        awaitSettings(exchange, Objects.requireNonNull(exchange.findTokenHash()), onSuccess, onFailure);
     }
 
     private void awaitSettings(
@@ -82,15 +77,8 @@ final class Authenticator {
     }
 
     boolean isKnownToken(@Nullable CharSequence authorization) {
-        String tokenHash = hashBearerToken(authorization);
+        String tokenHash = TokenHasher.hashBearerToken(authorization);
         return tokenHash != null && findCredential(tokenHash) != null;
-    }
-
-    private static @Nullable String hashBearerToken(@Nullable CharSequence authorization) {
-        String header = Objects.toString(authorization, "");
-        return header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())
-                ? Tokens.hashToken(header.substring(SCHEME_PREFIX.length()).strip())
-                : null;
     }
 
     private @Nullable Credential findCredential(String tokenHash) {

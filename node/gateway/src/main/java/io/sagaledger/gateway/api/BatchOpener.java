@@ -103,9 +103,7 @@ final class BatchOpener implements ExchangeListener {
 
     @Override
     public void onRequestEnd() {
-        BatchStream stream = new BatchStream(context, request, includeSteps, body);
-        stream.startStreaming();
-        stream.onRequestEnd();
+        new BatchStream(context, request, includeSteps, body).startBuffered();
     }
 
     private boolean tryReserveContent(long contentBytes) {

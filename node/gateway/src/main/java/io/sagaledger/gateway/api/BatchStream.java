@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written
@@ -67,7 +68,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
     private final BatchResultWriter writer;
     private final FlushQueue.Flush flush;
     private final MemoryWaiter memoryWaiter;
-    private final Future<?> revocationTimer;
+    private @Nullable Future<?> revocationTimer;
     private ByteBuf currentBlock = Unpooled.EMPTY_BUFFER;
     /** The room that the current line needs; above the minimum only after the line has been parsed. */
     private long requiredBytes = ResultSize.MIN_BYTES;
@@ -100,7 +101,6 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.writer = new BatchResultWriter(exchange, context.output(), includeSteps);
         this.flush = context.flushQueue().createFlush(this::continueBatch);
         this.memoryWaiter = new MemoryWaiter(context.eventLoop(), flush::scheduleFlush);
-        this.revocationTimer = context.scheduleRepeatedly(this::checkRevocation, REVOCATION_CHECK_MILLIS);
     }
 
     private static ParticipantQueue.Source selectSource(long contentLength) {
@@ -117,7 +117,19 @@ final class BatchStream implements ExchangeListener, OperationSource {
         return 2 * maxLineBytes + BatchResultWriter.computeChunkBytes(head);
     }
 
+    /** Starts a batch whose request is still arriving. */
     void startStreaming() {
+        revocationTimer = context.scheduleRepeatedly(this::checkRevocation, REVOCATION_CHECK_MILLIS);
+        startResponse();
+    }
+
+    /** Starts a batch that is buffered whole. It needs no timer, because it checks its token whenever it continues. */
+    void startBuffered() {
+        startResponse();
+        onRequestEnd();
+    }
+
+    private void startResponse() {
         exchange.suspendIdleTimeout();
         exchange.startStream(Responder.NDJSON_HEAD);
         exchange.setListener(this);
@@ -148,7 +160,9 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     @Override
     public void onClose() {
-        revocationTimer.cancel(false);
+        if (revocationTimer != null) {
+            revocationTimer.cancel(false);
+        }
         memoryWaiter.cancelRetry();
         if (resultCount < lineCount) {
             // The outstanding lines keep this object and its buffers reachable.

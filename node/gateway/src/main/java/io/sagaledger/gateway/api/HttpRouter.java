@@ -31,7 +31,7 @@ public final class HttpRouter implements RequestHandler {
 
     private final LoopContext context;
     private final Responder responder;
-    private final List<Route> routes = new ArrayList<>();
+    private final RouteTable routeTable;
 
     public HttpRouter(
             GatewayContext gateway,
@@ -41,6 +41,7 @@ public final class HttpRouter implements RequestHandler {
             EventFeed eventFeed) {
         context = LoopContext.create(gateway, eventLoop, flushQueue);
         responder = context.responder();
+        List<Route> routes = new ArrayList<>();
         for (Operation operation : Operation.ALL) {
             routes.add(Route.of(
                     operation.route().getMethod(),
@@ -66,6 +67,7 @@ public final class HttpRouter implements RequestHandler {
                 Access.AUTHENTICATED,
                 request -> MessageAcknowledgements.serveRequest(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
+        routeTable = new RouteTable(routes);
     }
 
     @Override
@@ -75,7 +77,7 @@ public final class HttpRouter implements RequestHandler {
             onViolation(exchange, violation);
             return;
         }
-        String[] segments;
+        RouteTable.Match match;
         Map<String, List<String>> query;
         try {
             QueryStringDecoder target = new QueryStringDecoder(
@@ -84,24 +86,25 @@ public final class HttpRouter implements RequestHandler {
                     true,
                     MAX_QUERY_PARAMETERS,
                     true);
-            segments = Route.splitPath(target.rawPath());
+            match = routeTable.matchPath(target.rawPath());
             query = target.parameters();
         } catch (IllegalArgumentException exception) {
             onViolation(exchange, HttpViolation.ofMalformedRequest("invalid percent-encoding or UTF-8 in the URI"));
             return;
         }
-        for (Route route : routes) {
-            if (route.matchesPath(segments)
-                    && route.matchesMethod(exchange.getHead().method())) {
+        for (Route route : match.routes()) {
+            if (route.matchesMethod(exchange.getHead().method())) {
                 authenticateRequest(
                         route,
                         exchange,
                         credential -> serveRequest(
-                                route, new ApiRequest(exchange, credential, route.extractParameters(segments), query)));
+                                route,
+                                new ApiRequest(
+                                        exchange, credential, route.extractParameters(match.segments()), query)));
                 return;
             }
         }
-        rejectUnrouted(exchange, segments);
+        rejectUnrouted(exchange, match);
     }
 
     @Override
@@ -159,9 +162,9 @@ public final class HttpRouter implements RequestHandler {
                 : principal.participantId();
     }
 
-    private void rejectUnrouted(Exchange exchange, String[] segments) {
-        String methods = routes.stream()
-                .filter(route -> route.matchesPath(segments))
+    private void rejectUnrouted(Exchange exchange, RouteTable.Match match) {
+        String[] segments = match.segments();
+        String methods = match.routes().stream()
                 .map(route -> route.matchesMethod("HEAD") ? "GET, HEAD" : route.method())
                 .distinct()
                 .sorted()

@@ -18,7 +18,7 @@ final class RequestTarget {
      * @throws IllegalArgumentException if an escape is malformed, or if the decoded bytes are not UTF-8
      */
     static String normalizeUri(String uri) {
-        if (uri.chars().noneMatch(character -> character == '%' || character > MAX_ASCII)) {
+        if (isUnescapedAscii(uri)) {
             return uri;
         }
         byte[] bytes = QueryStringDecoder.decodeComponent(uri, StandardCharsets.ISO_8859_1)
@@ -36,5 +36,14 @@ final class RequestTarget {
             }
         }
         return escaped.toString();
+    }
+
+    private static boolean isUnescapedAscii(String uri) {
+        for (int index = 0; index < uri.length(); index++) {
+            if (uri.charAt(index) == '%' || uri.charAt(index) > MAX_ASCII) {
+                return false;
+            }
+        }
+        return true;
     }
 }

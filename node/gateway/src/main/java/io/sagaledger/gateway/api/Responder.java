@@ -1,6 +1,5 @@
 package io.sagaledger.gateway.api;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
@@ -30,7 +29,6 @@ final class Responder {
     private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
     private static final Map<String, String> REPLY_HEADERS =
             Map.of("x-content-type-options", "nosniff", "x-frame-options", "DENY", "cache-control", "no-store");
-    private static final int INITIAL_BODY_BYTES = 1_024;
 
     private final JsonOutput output;
     private final GatewayMetrics metrics;
@@ -52,11 +50,11 @@ final class Responder {
     }
 
     void sendResult(Exchange exchange, Result result, Map<String, String> problemHeaders) {
-        ByteBuf body = exchange.allocateBuffer(INITIAL_BODY_BYTES);
+        byte[] body;
         try {
-            output.appendLine(body, target -> result.writeBody(target, true));
+            body = output.encodeLine(target -> result.writeBody(target, true));
         } catch (RuntimeException exception) {
-            body.release();
+
             sendFailure(exchange, exception);
             return;
         }
@@ -68,7 +66,7 @@ final class Responder {
         }
         exchange.sendResponse(
                 status == JSON_HEAD.status() ? JSON_HEAD : new ResponseHead(status, PROBLEM_JSON, problemHeaders),
-                body);
+                Unpooled.wrappedBuffer(body));
     }
 
     void sendReply(Exchange exchange, HttpReply reply) {

@@ -44,10 +44,11 @@ record Route(String method, String[] patternSegments, Access access, boolean wri
     }
 
     Map<String, String> extractParameters(String[] segments) {
-        Map<String, String> parameters = HashMap.newHashMap(2);
+        Map<String, String> parameters = Map.of();
         for (int index = 0; index < segments.length; index++) {
             if (isParameter(index)) {
                 String placeholder = patternSegments[index];
+                parameters = parameters.isEmpty() ? HashMap.newHashMap(2) : parameters;
                 parameters.put(placeholder.substring(1, placeholder.length() - 1), segments[index]);
             }
         }

@@ -28,6 +28,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final ConnectionMemory memory;
     private final InputThrottle throttle;
     private final ArrivalTracker arrivals;
+    private final TokenHasher tokenHasher = new TokenHasher();
     private final AtomicLong unsentBytes = new AtomicLong();
     /** The unfinished responses to complete requests other than GET, whose streams need not end. */
     private final AtomicInteger dueResponseCount = new AtomicInteger();
@@ -76,6 +77,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     ArrivalTracker getArrivals() {
         return arrivals;
+    }
+
+    TokenHasher getTokenHasher() {
+        return tokenHasher;
     }
 
     void recordProgress() {

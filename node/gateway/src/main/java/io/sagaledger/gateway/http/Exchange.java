@@ -85,6 +85,11 @@ public abstract class Exchange {
         return head;
     }
 
+    /** Returns the hash of the request's bearer token, or null if it has none. */
+    public final @Nullable String findTokenHash() {
+        return connection.getTokenHasher().findHash(head.authorization());
+    }
+
     /** Returns whether the node was paused, or had no quorum, after the input that is being processed may have reached it. */
     public final boolean isInputStale() {
         return connection.getArrivals().getMonitor().wasInterruptedAfter(earliestArrivalNanos);

@@ -249,12 +249,8 @@ final class Http2Handler extends Http2ConnectionHandler {
         }
 
         private void writeHeaders(ResponseHead responseHead) {
-            Http2Headers headers = new DefaultHttp2Headers(false, 2)
-                    .status(HttpResponseStatus.valueOf(responseHead.status()).codeAsText())
-                    .add(HttpHeaderNames.CONTENT_TYPE, responseHead.contentType());
-            responseHead.extraHeaders().forEach(headers::add);
             try {
-                frames.writeHeaders(stream.id(), headers);
+                frames.writeHeaders(stream.id(), responseHead.http2Headers());
                 stream.headersSent(false);
             } catch (Http2Exception exception) {
                 onError(context, true, exception);

@@ -1,9 +1,7 @@
 package io.sagaledger.gateway.json;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.sagaledger.model.Response;
+import java.util.Arrays;
 
 /** A problem with its JSON body, which each write only copies. */
 public final class EncodedProblem implements Result {
@@ -16,10 +14,9 @@ public final class EncodedProblem implements Result {
     }
 
     public static EncodedProblem encodeProblem(Response.Problem problem) {
-        ByteBuf line = Unpooled.buffer();
-        new JsonOutput().appendLine(line, output -> ApiException.of(problem).writeBody(output, false));
-        byte[] body = ByteBufUtil.getBytes(line, 0, line.readableBytes() - 1);
-        line.release();
+        byte[] line =
+                new JsonOutput().encodeLine(output -> ApiException.of(problem).writeBody(output, false));
+        byte[] body = Arrays.copyOf(line, line.length - 1);
         return new EncodedProblem(problem.code().getHttpStatus(), body);
     }
 

@@ -76,19 +76,37 @@ public final class JsonOutput {
 
     /** Appends a value and a line feed to {@code buffer}, or nothing if {@code writer} throws. */
     public void appendLine(ByteBuf buffer, ValueWriter writer) {
+        int length = writeLine(writer);
+        buffer.writeBytes(pending, 0, length);
+        releaseLargeArray();
+    }
+
+    /** Returns a value and a line feed. */
+    public byte[] encodeLine(ValueWriter writer) {
+        int length = writeLine(writer);
+        byte[] line = Arrays.copyOf(pending, length);
+        releaseLargeArray();
+        return line;
+    }
+
+    /** Returns the length of the line in {@link #pending}. */
+    private int writeLine(ValueWriter writer) {
+        pendingLength = 0;
         try {
             writer.writeValue(this);
-            ensureCapacity(1);
-            pending[pendingLength] = '\n';
-            buffer.writeBytes(pending, 0, pendingLength + 1);
         } catch (IOException | RuntimeException exception) {
             generator = createGenerator();
+            releaseLargeArray();
             throw new IllegalStateException("cannot write a JSON response", exception);
-        } finally {
-            pendingLength = 0;
-            if (pending.length > RETAINED_CAPACITY_BYTES) {
-                pending = new byte[RETAINED_CAPACITY_BYTES];
-            }
+        }
+        ensureCapacity(1);
+        pending[pendingLength] = '\n';
+        return pendingLength + 1;
+    }
+
+    private void releaseLargeArray() {
+        if (pending.length > RETAINED_CAPACITY_BYTES) {
+            pending = new byte[RETAINED_CAPACITY_BYTES];
         }
     }
 
