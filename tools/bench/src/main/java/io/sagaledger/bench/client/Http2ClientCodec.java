@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,6 +33,7 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
     /** Bounds a request's headers and its body. A server's initial window for a stream must be at least this. */
     private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
+    private static final AsciiString PATH = Http2Headers.PseudoHeaderName.PATH.value();
     private static final Http2Flags END_HEADERS = new Http2Flags().endOfHeaders(true);
     private static final Http2Flags END_HEADERS_AND_STREAM =
             new Http2Flags().endOfHeaders(true).endOfStream(true);
@@ -47,7 +49,8 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
     }
 
     private final ResponseListener listener;
-    private final DefaultHttp2HeadersEncoder headersEncoder = new DefaultHttp2HeadersEncoder();
+    private final DefaultHttp2HeadersEncoder headersEncoder =
+            new DefaultHttp2HeadersEncoder(Http2ClientCodec::isUnique);
     private final DefaultHttp2FrameWriter controlWriter = new DefaultHttp2FrameWriter(headersEncoder);
     private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
     private final FrameListener frameListener = new FrameListener();
@@ -63,6 +66,11 @@ final class Http2ClientCodec extends ByteToMessageDecoder {
 
     Http2ClientCodec(ResponseListener listener) {
         this.listener = listener;
+    }
+
+    /** A key or an id is sent once, so adding it to the compression table would only evict the other headers. */
+    private static boolean isUnique(CharSequence name, CharSequence value) {
+        return HttpRequestBuilder.IDEMPOTENCY_KEY.contentEquals(name) || PATH.contentEquals(name);
     }
 
     /** Returns whether the server's limits allow another request. */

@@ -4,16 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sends each request as its own HTTP/2 stream. A request beyond the server's limits waits for a later flush. */
 final class Http2Connection extends ExchangeConnection implements Http2ClientCodec.ResponseListener {
     private final AsciiString scheme;
+    private final List<AsciiString> otherHeaders = new ArrayList<>();
     private final Http2ClientCodec codec = new Http2ClientCodec(this);
 
     Http2Connection(Node node, ClientConfig config, boolean keepRawBody, Listener listener) {
@@ -63,20 +67,31 @@ final class Http2Connection extends ExchangeConnection implements Http2ClientCod
     }
 
     private Http2Headers createHeaders(HttpExchange exchange) {
-        Http2Headers headers = new DefaultHttp2Headers(false)
-                .method(requestBuilder.getMethod().asciiName())
-                .scheme(scheme)
-                .authority(authority)
-                .path(requestBuilder.getPath().toString())
-                .add(HttpHeaderNames.AUTHORIZATION, authorization);
+        otherHeaders.clear();
+        addHeader(HttpHeaderNames.AUTHORIZATION, authorization);
         if (requestBuilder.hasBody()) {
-            headers.add(HttpHeaderNames.CONTENT_TYPE, requestBuilder.getContentType());
+            addHeader(HttpHeaderNames.CONTENT_TYPE, requestBuilder.getContentType());
         }
         if (exchange.isBatch()) {
-            headers.addInt(
-                    HttpHeaderNames.CONTENT_LENGTH, requestBuilder.getBody().getLength());
+            addHeader(
+                    HttpHeaderNames.CONTENT_LENGTH,
+                    AsciiString.of(Integer.toString(requestBuilder.getBody().getLength())));
         }
         AsciiString key = requestBuilder.getIdempotencyKey();
-        return key == null ? headers : headers.add(HttpRequestBuilder.IDEMPOTENCY_KEY, key);
+        if (key != null) {
+            addHeader(HttpRequestBuilder.IDEMPOTENCY_KEY, key);
+        }
+        return ReadOnlyHttp2Headers.clientHeaders(
+                false,
+                requestBuilder.getMethod().asciiName(),
+                new AsciiString(requestBuilder.getPath().toString().getBytes(StandardCharsets.ISO_8859_1), false),
+                scheme,
+                authority,
+                otherHeaders.toArray(AsciiString[]::new));
+    }
+
+    private void addHeader(AsciiString name, AsciiString value) {
+        otherHeaders.add(name);
+        otherHeaders.add(value);
     }
 }

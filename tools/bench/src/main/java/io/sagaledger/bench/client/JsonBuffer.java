@@ -1,9 +1,10 @@
 package io.sagaledger.bench.client;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.sagaledger.json.ByteSearch;
+import io.sagaledger.json.Decimals;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -11,8 +12,12 @@ import java.util.Arrays;
 
 /** A reusable byte array into which JSON objects are written without allocation. Field names must be ASCII. */
 public final class JsonBuffer {
+    private static final byte[] TRUE = "true".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] FALSE = "false".getBytes(StandardCharsets.US_ASCII);
     private static final int INITIAL_CAPACITY_BYTES = 256;
-    private static final int MAX_LONG_CHARACTERS = 20;
+
+    /** A comma, two quotes and a colon. */
+    private static final int NAME_PUNCTUATION_BYTES = 4;
 
     private byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
     private int length;
@@ -34,22 +39,36 @@ public final class JsonBuffer {
     }
 
     JsonBuffer addField(String name, long value) {
-        appendName(name).ensureCapacity(MAX_LONG_CHARACTERS);
-        length = NumberOutput.outputLong(value, bytes, length);
+        int start = startField(name, Decimals.MAX_BYTES);
+        length = Decimals.formatLong(value, bytes, start);
         return this;
     }
 
     JsonBuffer addField(String name, boolean value) {
-        return appendName(name).appendText(Boolean.toString(value));
+        return appendName(name).appendBytes(value ? TRUE : FALSE);
     }
 
     JsonBuffer addField(String name, String value) {
-        return appendName(name).appendByte('"').appendText(value).appendByte('"');
+        byte[] text = value.getBytes(StandardCharsets.UTF_8);
+        int start = startField(name, text.length + 2 + ByteSearch.PADDING_BYTES) + 1;
+        int end = start + text.length;
+        byte[] target = bytes;
+        System.arraycopy(text, 0, target, start, text.length);
+        target[start - 1] = '"';
+        target[end] = '"';
+        if (ByteSearch.findSpecialByte(target, start) == end) {
+            length = end + 1;
+            return this;
+        }
+        length = start;
+        return appendBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value)).appendByte('"');
     }
 
     /** Skips the escaping, so {@code value} must be printable ASCII without a quote or backslash. */
     JsonBuffer addConstantField(String name, String value) {
-        return appendName(name).appendByte('"').appendAscii(value).appendByte('"');
+        int start = startField(name, value.length() + 2);
+        length = putQuoted(value, bytes, start);
+        return this;
     }
 
     JsonBuffer addRawField(String name, byte[] json) {
@@ -57,10 +76,30 @@ public final class JsonBuffer {
     }
 
     JsonBuffer appendName(String name) {
-        if (bytes[length - 1] != '{') {
-            appendByte(',');
+        length = startField(name, 0);
+        return this;
+    }
+
+    /** Writes {@code name}, and returns the index of its value, at which {@code maxValueBytes} are free. The caller sets the length. */
+    private int startField(String name, int maxValueBytes) {
+        ensureCapacity(name.length() + NAME_PUNCTUATION_BYTES + maxValueBytes);
+        byte[] target = bytes;
+        int index = length;
+        if (target[index - 1] != '{') {
+            target[index++] = ',';
         }
-        return appendByte('"').appendAscii(name).appendByte('"').appendByte(':');
+        index = putQuoted(name, target, index);
+        target[index] = ':';
+        return index + 1;
+    }
+
+    @SuppressWarnings("deprecation") // This getBytes is exact for ASCII, and is the only one that does not allocate.
+    private static int putQuoted(String text, byte[] target, int start) {
+        int end = start + 1 + text.length();
+        target[start] = '"';
+        text.getBytes(0, text.length(), target, start + 1);
+        target[end] = '"';
+        return end + 1;
     }
 
     int getLength() {
@@ -87,29 +126,6 @@ public final class JsonBuffer {
     @Override
     public String toString() {
         return new String(bytes, 0, length, StandardCharsets.UTF_8);
-    }
-
-    @SuppressWarnings("deprecation") // This getBytes is exact for ASCII, and is the only one that does not allocate.
-    private JsonBuffer appendAscii(String text) {
-        ensureCapacity(text.length());
-        text.getBytes(0, text.length(), bytes, length);
-        length += text.length();
-        return this;
-    }
-
-    private JsonBuffer appendText(String text) {
-        ensureCapacity(text.length());
-        byte[] target = bytes;
-        int offset = length;
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character < ' ' || character > '~' || character == '"' || character == '\\') {
-                return appendBytes(JsonStringEncoder.getInstance().quoteAsUTF8(text));
-            }
-            target[offset + index] = (byte) character;
-        }
-        length += text.length();
-        return this;
     }
 
     private JsonBuffer appendBytes(byte[] source) {
