@@ -99,6 +99,9 @@ public final class ParticipantQueue {
     /** 0 without a limit. */
     private volatile double nanosPerCost;
 
+    /** An earlier reading of the clock. What the limits allowed then, they allow now, so most checks need no new one. */
+    private volatile long pastNanos;
+
     private volatile boolean throttled;
     private volatile boolean streamsWaiting;
     private volatile boolean belowHeaviest;
@@ -106,6 +109,7 @@ public final class ParticipantQueue {
     ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
         nanosPerOperation = operator ? 0 : NANOS_PER_SECOND / limits.participantOperationsPerSecond();
         this.node = node;
+        pastNanos = node.getNanoTime();
         this.operator = operator;
     }
 
@@ -277,7 +281,11 @@ public final class ParticipantQueue {
 
     /** Returns whether the node's configured limits allow another operation. A participant may have as many outstanding as remain free. */
     public boolean hasOperationCapacity() {
-        return hasOperationCapacity(node.getNanoTime());
+        if (hasOperationCapacity(pastNanos)) {
+            return true;
+        }
+        pastNanos = node.getNanoTime();
+        return hasOperationCapacity(pastNanos);
     }
 
     private boolean hasOperationCapacity(long nowNanos) {
