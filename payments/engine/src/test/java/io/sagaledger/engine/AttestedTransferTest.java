@@ -12,6 +12,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -72,9 +73,25 @@ class AttestedTransferTest {
         var approved = (Response.Transfer) cluster.submitRequest(new SubmitVerdict(waiting.id(), true, 1));
 
         assertThat(waiting.state()).isEqualTo(TransferState.APPROVING);
-        assertThat(approved.state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(approved.state()).isEqualTo(TransferState.CREDITING);
+        assertThat(cluster.getTransfer(waiting.id()).state()).isEqualTo(TransferState.COMPLETED);
         deliverOnlyMessage();
         cluster.assertBalances(PAYEE, 100, 0);
+    }
+
+    @Test
+    void showsNoSettlementToACallerThatWaitsOnlyForTheFirstCommit() {
+        var plain = (Response.Transfer)
+                cluster.submitRequest(new CreateTransfer(PAYER, "plain", PAYEE, 100, 1_000, null, false, false));
+        var attested = (Response.Transfer)
+                cluster.submitRequest(new CreateTransfer(PAYER, "attested", PAYEE, 100, 1_000, null, false, false)
+                        .withAttestation(attestPayee(PAYEE)));
+
+        assertThat(attested)
+                .usingRecursiveComparison()
+                .ignoringFields("id", "packedKey")
+                .isEqualTo(plain);
+        assertThat(cluster.getTransfer(attested.id()).state()).isEqualTo(TransferState.COMPLETED);
     }
 
     @Test

@@ -28,6 +28,7 @@ import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
@@ -74,6 +75,7 @@ class DisclosureScenarioTest {
                         new GetAccounts(new long[] {payer}),
                         new ListAccounts(0, 1, 10, null, true),
                         new ListEntries(payer, 1, 0, true),
+                        new ListHolds(0, 1, 10, 0, null, true),
                         createExport(ExportHistory.Content.TRANSFERS),
                         createExport(ExportHistory.Content.ENTRIES),
                         createExport(ExportHistory.Content.BALANCES))
@@ -105,6 +107,8 @@ class DisclosureScenarioTest {
 
         List<Operation> operations = Stream.<Request>of(
                         createTransfer(otherPayee),
+                        new CreateTransfer(payer, "accepted", payee, 1, 25_000, null, false, false)
+                                .withAttestation(request.attestation()),
                         scenario.createTransfer(payer, otherPayee, 2 * Scenario.OPENING_BALANCE),
                         new GetTransfer(earlier.id(), true),
                         new GetAccount(otherPayer, true),

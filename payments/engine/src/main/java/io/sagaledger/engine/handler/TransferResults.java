@@ -2,7 +2,9 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ApplyResult;
 
 /** Creates the results that wait for a saga. */
@@ -16,14 +18,24 @@ final class TransferResults {
                 : new ApplyResult.AwaitingState(transfer.id().sequence(), stateMask);
     }
 
-    /** Like the other method, on the apply thread and with a row. */
-    static ApplyResult awaitState(MachineContext context, Caller caller, TransferRecord transfer, int stateMask) {
+    /** Like the other method, on the apply thread and with a row. {@code saga} is new, or was in flight before the caller's write. */
+    static ApplyResult awaitState(MachineContext context, Caller caller, Saga saga, int stateMask) {
         if (!caller.awaitsResult()) {
             return Caller.NO_RESULT;
         }
-        return transfer.getState().isIn(stateMask)
-                ? showAsRow(context, transfer)
-                : new ApplyResult.AwaitingState(transfer.getSequence(), stateMask);
+        // A settlement would wait for the commit of its credit, and this caller has asked not to wait for that.
+        if (TransferState.CREDITING.isIn(stateMask) && isSettledOnAttestation(context, saga)) {
+            return showAsRow(context, saga.copyAsCrediting());
+        }
+        return saga.getState().isIn(stateMask)
+                ? showAsRow(context, saga)
+                : new ApplyResult.AwaitingState(saga.getSequence(), stateMask);
+    }
+
+    private static boolean isSettledOnAttestation(MachineContext context, Saga saga) {
+        return saga.getState() == TransferState.COMPLETED
+                && saga.isPayeeAttested()
+                && context.getSharding().getShard(saga.getPayee()) != context.getShard();
     }
 
     /** Runs on the apply thread. */

@@ -259,6 +259,22 @@ public class TransferRecord {
                 (TransferRow.STAMP_NUMBERS.get(values) & ~(StepStamps.NUMBER_MASK << shift)) | ((long) count << shift));
     }
 
+    /** Returns this completed transfer as it would be if it still waited for its credit. */
+    public final TransferRecord copyAsCrediting() {
+        var copy = new TransferRecord();
+        System.arraycopy(values, 0, copy.values, 0, values.length);
+        copy.details = details;
+        copy.shard = shard;
+        copy.setState(TransferState.CREDITING);
+        long removedNumbers = getStampMask(Step.Name.CREDIT) | getStampMask(Step.Name.SETTLE);
+        TransferRow.STAMP_NUMBERS.set(copy.values, TransferRow.STAMP_NUMBERS.get(values) & ~removedNumbers);
+        return copy;
+    }
+
+    private static long getStampMask(Step.Name name) {
+        return StepStamps.NUMBER_MASK << (StepStamps.NUMBER_BITS * name.getCode());
+    }
+
     /** Returns the stamp of the recorded step with the lowest code. A reused credit can be older and recorded before it. */
     public final Stamp getFirstStep() {
         long numbers = TransferRow.STAMP_NUMBERS.get(values);
