@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * The irrevocable messages of a shard that may be uncommitted, in log order. It is not replicated. Adding one only appends a record; the
- * hash chains by entity are built when a query needs them. The queries add to a selection, which has the last uncommitted sequence of each
+ * hash chains are built when a query needs them. The queries add to a selection, which has the last uncommitted sequence of each
  * destination.
  */
 final class IrrevocableMessageIndex implements ImpliedMessages {
@@ -28,15 +28,20 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
 
     private long[] records = {};
 
-    /** By the hash of an entity key, the index of the newest record before {@code chainedEndIndex}. Its length is the capacity. */
-    private int[] chainHeads = {};
+    private int capacity;
+    private final HashChains operationChains = new HashChains(OPERATION_KEY);
 
-    private int[] previousIndexes = {};
+    /** These omit the records that {@link #selectEntity} has found to be redundant. */
+    private final HashChains entityChains = new HashChains(ENTITY_KEY);
+
+    /** By destination, the last {@code walkCount} at which an entity's chain had a record for it. */
+    private final long[] walkCounts;
+
+    private long walkCount;
 
     /** The records before this one are committed. */
     private int startIndex;
 
-    private int chainedEndIndex;
     private int endIndex;
 
     /** By destination; 0 unless it is in {@code selectedDestinations}. */
@@ -47,6 +52,7 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
     IrrevocableMessageIndex(int groupCount, ChannelProgress progress) {
         this.progress = progress;
         selectedSequences = new long[groupCount];
+        walkCounts = new long[groupCount];
     }
 
     boolean isEmpty() {
@@ -55,7 +61,7 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
 
     /** Neither {@code timeMillis} nor {@code historyOffset} may be below that of the previous message. */
     void addMessage(int destination, long sequence, IrrevocableMessage message, long timeMillis, long historyOffset) {
-        if (endIndex == chainHeads.length) {
+        if (endIndex == capacity) {
             compactRecords();
         }
         int offset = endIndex++ * COLUMN_COUNT;
@@ -72,7 +78,7 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
         while (startIndex < endIndex && isCommitted(startIndex)) {
             startIndex++;
         }
-        if (isEmpty() && chainHeads.length > MIN_CAPACITY) {
+        if (isEmpty() && capacity > 2 * MIN_CAPACITY) {
             compactRecords();
         }
     }
@@ -95,21 +101,15 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
                 System.arraycopy(records, index * COLUMN_COUNT, records, keptCount++ * COLUMN_COUNT, COLUMN_COUNT);
             }
         }
-        int capacity = Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(keptCount));
-        if (capacity > chainHeads.length || 2 * capacity < chainHeads.length || keptCount == 0) {
-            resizeArrays(capacity);
+        int neededCapacity = Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(keptCount));
+        if (neededCapacity > capacity || 2 * neededCapacity < capacity) {
+            capacity = neededCapacity;
+            records = Arrays.copyOf(records, capacity * COLUMN_COUNT);
         }
         startIndex = 0;
-        chainedEndIndex = 0;
+        operationChains.clear();
+        entityChains.clear();
         endIndex = keptCount;
-    }
-
-    private void resizeArrays(int capacity) {
-        if (capacity != chainHeads.length) {
-            records = Arrays.copyOf(records, capacity * COLUMN_COUNT);
-            chainHeads = new int[capacity];
-            previousIndexes = new int[capacity];
-        }
     }
 
     @Override
@@ -119,7 +119,9 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
             selectRecord(endIndex - 1);
             return;
         }
-        for (int index = findChainHead(entityKey); index >= startIndex; index = previousIndexes[index]) {
+        for (int index = operationChains.findHead(operationKey);
+                index >= startIndex;
+                index = operationChains.previousIndexes[index]) {
             if (isOperation(index, entityKey, operationKey)) {
                 selectRecord(index);
                 return;
@@ -133,10 +135,33 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
 
     @Override
     public void addEntity(long entityKey, long maxTimeMillis) {
-        for (int index = findChainHead(entityKey); index >= startIndex; index = previousIndexes[index]) {
-            if (get(index, ENTITY_KEY) == entityKey && get(index, TIME_MILLIS) <= maxTimeMillis) {
+        if (maxTimeMillis == ANY_TIME) {
+            selectEntity(entityKey);
+            return;
+        }
+        for (int index = startIndex; index < endIndex && get(index, TIME_MILLIS) <= maxTimeMillis; index++) {
+            if (get(index, ENTITY_KEY) == entityKey) {
                 selectRecord(index);
             }
+        }
+    }
+
+    /** Unlinks each record that a newer one of its entity and destination implies, so the reads of a busy entity do not repeat its whole chain. */
+    private void selectEntity(long entityKey) {
+        walkCount++;
+        int index = entityChains.findHead(entityKey);
+        int[] previousIndexes = entityChains.previousIndexes;
+        for (int linkedIndex = index; index >= startIndex; index = previousIndexes[index]) {
+            if (get(index, ENTITY_KEY) == entityKey) {
+                int destination = (int) get(index, DESTINATION);
+                if (walkCounts[destination] == walkCount) {
+                    previousIndexes[linkedIndex] = previousIndexes[index];
+                    continue;
+                }
+                walkCounts[destination] = walkCount;
+                selectRecord(index);
+            }
+            linkedIndex = index;
         }
     }
 
@@ -154,26 +179,6 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
         for (int index = startIndex; index < endIndex && get(index, column) <= maxValue; index++) {
             selectRecord(index);
         }
-    }
-
-    private int findChainHead(long entityKey) {
-        if (isEmpty()) {
-            return NO_INDEX;
-        }
-        if (chainedEndIndex == 0) {
-            Arrays.fill(chainHeads, NO_INDEX);
-        }
-        for (int index = Math.max(startIndex, chainedEndIndex); index < endIndex; index++) {
-            int bucket = getBucket(get(index, ENTITY_KEY));
-            previousIndexes[index] = chainHeads[bucket];
-            chainHeads[bucket] = index;
-        }
-        chainedEndIndex = endIndex;
-        return chainHeads[getBucket(entityKey)];
-    }
-
-    private int getBucket(long entityKey) {
-        return BitMixer.mixPhi(entityKey) & (chainHeads.length - 1);
     }
 
     private void selectRecord(int index) {
@@ -209,5 +214,46 @@ final class IrrevocableMessageIndex implements ImpliedMessages {
 
     private long get(int index, int column) {
         return records[index * COLUMN_COUNT + column];
+    }
+
+    /** Links the records whose {@code column} has the same hash, from the newest. A chain ends below {@code startIndex}. */
+    private final class HashChains {
+        int[] previousIndexes = {};
+
+        private final int column;
+        private int[] heads = {};
+        private int linkedEndIndex;
+
+        HashChains(int column) {
+            this.column = column;
+        }
+
+        void clear() {
+            linkedEndIndex = 0;
+            if (heads.length != capacity) {
+                heads = new int[capacity];
+                previousIndexes = new int[capacity];
+            }
+        }
+
+        int findHead(long key) {
+            if (isEmpty()) {
+                return NO_INDEX;
+            }
+            if (linkedEndIndex == 0) {
+                Arrays.fill(heads, NO_INDEX);
+            }
+            for (int index = Math.max(startIndex, linkedEndIndex); index < endIndex; index++) {
+                int bucket = getBucket(get(index, column));
+                previousIndexes[index] = heads[bucket];
+                heads[bucket] = index;
+            }
+            linkedEndIndex = endIndex;
+            return heads[getBucket(key)];
+        }
+
+        private int getBucket(long key) {
+            return BitMixer.mixPhi(key) & (heads.length - 1);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.replica.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.replica.machine.ImpliedMessages;
 import io.sagaledger.replica.machine.IrrevocableMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +62,19 @@ class IrrevocableMessageIndexTest {
         }
     }
 
+    /** Walking the whole chain in each query would take minutes. */
+    @Test
+    void answersQueriesOfABusyEntityWhoseDestinationHasStalled() {
+        int messageCount = 300_000;
+        for (int sequence = 1; sequence <= messageCount; sequence++) {
+            index.addMessage(0, sequence, new SentMessage(0, sequence, 1, sequence), sequence, sequence);
+            index.addOperation(1, 1);
+            index.addEntity(1, ImpliedMessages.ANY_TIME);
+
+            assertThat(index.removeSelectedSequence()).isEqualTo(sequence);
+        }
+    }
+
     private void commitMessages(int destination, SplittableRandom random) {
         committedSequences[destination] =
                 Math.max(committedSequences[destination], lastSequences[destination] - random.nextInt(2));
@@ -84,6 +99,11 @@ class IrrevocableMessageIndexTest {
             case 3 -> {
                 index.addBeforeOffset(time);
                 assertSelected(message -> message.operationKey() < time);
+            }
+            case 4 -> {
+                index.addEntity(sample.entityKey(), ImpliedMessages.ANY_TIME);
+                index.addEntity(sample.entityKey() ^ 1, ImpliedMessages.ANY_TIME);
+                assertSelected(message -> message.entityKey() / 2 == sample.entityKey() / 2);
             }
             default -> {}
         }
