@@ -776,6 +776,105 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Availability'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/participants/{name}/caps/{currency}:
+    put:
+      operationId: putCap
+      tags: [operator]
+      summary: Set a net debit cap (operator)
+      description: >-
+        A payment to another participant that would take the exposure beyond the cap ends with the reason
+        net_debit_cap_exceeded. A cap below the exposure blocks only new payments.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CapUpdate'}}}
+      responses:
+        '200':
+          description: Every shard enforces this cap.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Cap'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: getCap
+      tags: [accounts]
+      summary: Read a net debit cap with its exposure, at one consistent cut (the participant itself, or the operator)
+      description: Without a cap the answer is 404 cap_not_found.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+      responses:
+        '200':
+          description: The cap and its use.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CapUsage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: deleteCap
+      tags: [operator]
+      summary: Remove a net debit cap (operator)
+      description: The exposure is still counted, and applies to a later cap.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/UpdateKey'
+      responses:
+        '200':
+          description: No shard enforces a cap.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Cap'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/caps:
+    get:
+      operationId: listCaps
+      tags: [accounts]
+      summary: Read the net debit caps and the exposures, at one consistent cut
+      description: A participant gets its own, and the operator those of all participants.
+      parameters:
+        - {name: participant, in: query, description: Only this participant's., schema: {$ref: '#/components/schemas/ParticipantName'}}
+      responses:
+        '200':
+          description: One element per participant and currency with a cap or an exposure.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CapList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/participants/{name}/settlements:
+    post:
+      operationId: bookSettlement
+      tags: [operator]
+      summary: Book a pay-in or a payout (operator)
+      description: >-
+        It changes the participant's exposure, and no account. A payout beyond the headroom of a cap gets 409
+        net_debit_cap_exceeded, and leaves its key unused.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: Scoped to the participant, and kept for ever. The same key with a different body gets 422 idempotency_key_reused.
+          schema: {$ref: '#/components/schemas/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewSettlement'}}}
+      responses:
+        '200':
+          description: The booked settlement.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Settlement'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: listSettlements
+      tags: [accounts]
+      summary: List a participant's settlements, oldest first (the participant itself, or the operator)
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SettlementPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/participants/{name}/holds/release:
     post:
       operationId: releaseHolds
@@ -1802,6 +1901,7 @@ components:
             - group_failed
             - capacity_exceeded
             - lost_in_recovery
+            - net_debit_cap_exceeded
             - issuance_limit_exceeded
             - voided
             - null
@@ -1856,7 +1956,7 @@ components:
       additionalProperties: false
       required: [name, site, epoch, time]
       properties:
-        name: {type: string, enum: [hold, check, approve, resolve_payee, payee_approve, accept, commit, collect_fees, credit, settle, release]}
+        name: {type: string, enum: [hold, check, reserve_cap, approve, resolve_payee, payee_approve, accept, commit, collect_fees, credit, settle, release]}
         site: {type: string}
         epoch: {type: integer, format: int64}
         time: {type: string, format: date-time}
@@ -1911,6 +2011,12 @@ components:
             - put_fee
             - update_participant
             - put_availability
+            - put_cap
+            - get_cap
+            - delete_cap
+            - list_caps
+            - book_settlement
+            - list_settlements
             - create_token
             - create_operator_token
             - revoke_operator_token
@@ -1922,7 +2028,7 @@ components:
         legs: {type: array, nullable: true, items: {$ref: '#/components/schemas/NewLeg'}}
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
-        amount: {$ref: '#/components/schemas/Amount'}
+        amount: {type: integer, format: int64}
         fixed: {type: integer, format: int64}
         basis_points: {type: integer}
         timeout_ms: {type: integer, format: int64}
@@ -2004,6 +2110,11 @@ components:
         - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Participant'
         - $ref: '#/components/schemas/Availability'
+        - $ref: '#/components/schemas/Cap'
+        - $ref: '#/components/schemas/CapUsage'
+        - $ref: '#/components/schemas/CapList'
+        - $ref: '#/components/schemas/Settlement'
+        - $ref: '#/components/schemas/SettlementPage'
         - $ref: '#/components/schemas/Acknowledgement'
         - $ref: '#/components/schemas/Token'
         - $ref: '#/components/schemas/RevokedToken'
@@ -2144,6 +2255,70 @@ components:
       type: string
       description: Whether approval requests and notices are posted to the participant's URLs, or read from /v1/messages.
       enum: [push, pull]
+    CapUpdate:
+      type: object
+      additionalProperties: false
+      required: [amount]
+      properties:
+        amount: {$ref: '#/components/schemas/Balance'}
+    Cap:
+      type: object
+      additionalProperties: false
+      required: [participant, currency, amount]
+      properties:
+        participant: {$ref: '#/components/schemas/ParticipantName'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        amount: {type: integer, format: int64, nullable: true, description: Null without a cap.}
+    CapUsage:
+      type: object
+      additionalProperties: false
+      required: [participant, currency, amount, exposure, headroom, reserved, settled]
+      properties:
+        participant: {$ref: '#/components/schemas/ParticipantName'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        amount: {type: integer, format: int64, nullable: true, description: Null without a cap.}
+        exposure: {type: integer, format: int64, description: 'The reserved amount plus the payments sent, less those received and the settled amount.'}
+        headroom: {type: integer, format: int64, nullable: true, description: 'The amount less the exposure, or null without a cap.'}
+        reserved: {type: integer, format: int64, description: The payments in flight and the open holds.}
+        settled: {type: integer, format: int64, description: The pay-ins less the payouts.}
+    CapList:
+      type: object
+      additionalProperties: false
+      required: [caps]
+      properties:
+        caps: {type: array, items: {$ref: '#/components/schemas/CapUsage'}}
+    SettlementAmount:
+      type: integer
+      format: int64
+      minimum: -9007199254740991
+      maximum: 9007199254740991
+      description: Minor units. Positive for a pay-in, which lowers the exposure, and negative for a payout.
+    NewSettlement:
+      type: object
+      additionalProperties: false
+      required: [currency, amount]
+      properties:
+        currency: {$ref: '#/components/schemas/Currency'}
+        window: {type: integer, minimum: 1, nullable: true, description: The settlement window that it settles.}
+        amount: {$ref: '#/components/schemas/SettlementAmount'}
+    Settlement:
+      type: object
+      additionalProperties: false
+      required: [participant, key, currency, window, amount, time]
+      properties:
+        participant: {$ref: '#/components/schemas/ParticipantName'}
+        key: {$ref: '#/components/schemas/Key'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        window: {type: integer, minimum: 1, nullable: true, description: The settlement window that it settles.}
+        amount: {$ref: '#/components/schemas/SettlementAmount'}
+        time: {type: string, format: date-time}
+    SettlementPage:
+      type: object
+      additionalProperties: false
+      required: [settlements, next_cursor]
+      properties:
+        settlements: {type: array, items: {$ref: '#/components/schemas/Settlement'}}
+        next_cursor: {type: string, nullable: true}
     AvailabilityUpdate:
       type: object
       additionalProperties: false
@@ -2456,6 +2631,8 @@ components:
             - conflict
             - cursor_expired
             - precondition_failed
+            - cap_not_found
+            - net_debit_cap_exceeded
             - body_too_large
             - line_too_long
             - unsupported_media_type

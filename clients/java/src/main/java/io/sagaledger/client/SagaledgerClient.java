@@ -419,6 +419,50 @@ public final class SagaledgerClient implements AutoCloseable {
                 Participant.Availability.class);
     }
 
+    /** Sets a net debit cap, and completes when every shard enforces it. */
+    public CompletableFuture<Cap> putCap(String participant, String currency, long amount) {
+        return submitUpdate(createCapLine("put_cap", participant, currency).put("amount", amount), Cap.class);
+    }
+
+    public CompletableFuture<Cap> deleteCap(String participant, String currency) {
+        return submitUpdate(createCapLine("delete_cap", participant, currency), Cap.class);
+    }
+
+    /** Fails with status 404 if the participant has no cap in {@code currency}. */
+    public CompletableFuture<Cap.Usage> getCap(String participant, String currency) {
+        return submitLine(createCapLine("get_cap", participant, currency), Operation.Kind.READ, Cap.Usage.class);
+    }
+
+    /** Reads the caps and exposures of {@code participant}, or all that the caller may see if it is null. */
+    public CompletableFuture<List<Cap.Usage>> listCaps(@Nullable String participant) {
+        return submitListRequest(
+                "/v1/caps" + (participant == null ? "" : "?participant=" + ApiUrls.encodeComponent(participant)),
+                "caps",
+                Cap.Usage[].class);
+    }
+
+    /** Books a pay-in, or a payout if {@code amount} is negative. A payout beyond the headroom of a cap fails with status 409. */
+    public CompletableFuture<Settlement> bookSettlement(
+            String participant, String key, String currency, @Nullable Integer window, long amount) {
+        return submitWrite(
+                createCapLine("book_settlement", participant, currency)
+                        .put("key", key)
+                        .put("window", window)
+                        .put("amount", amount),
+                Settlement.class);
+    }
+
+    /** Lists up to {@code limit} settlements, at most 1,000, oldest first; {@code cursor} is null for the first page. */
+    public CompletableFuture<Settlement.Page> listSettlements(String participant, int limit, @Nullable String cursor) {
+        return submitLine(
+                createLine("list_settlements")
+                        .put("name", participant)
+                        .put("limit", limit)
+                        .put("cursor", cursor),
+                Operation.Kind.READ,
+                Settlement.Page.class);
+    }
+
     public CompletableFuture<Participant> setParticipantStatus(String name, Participant.Status status) {
         return updateParticipant(name, "status", status);
     }
@@ -581,7 +625,11 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private <T> CompletableFuture<List<T>> readList(String path, String field, Class<T[]> type) {
         String suffix = readsLocally ? (path.contains("?") ? "&" : "?") + "consistency=local" : "";
-        return dispatcher.submitRequest("GET", path + suffix, NO_BODY, Operation.Kind.READ, parser -> {
+        return submitListRequest(path + suffix, field, type);
+    }
+
+    private <T> CompletableFuture<List<T>> submitListRequest(String path, String field, Class<T[]> type) {
+        return dispatcher.submitRequest("GET", path, NO_BODY, Operation.Kind.READ, parser -> {
             JsonNode body = parser.readValueAsTree();
             return List.of(ApiJson.MAPPER.treeToValue(body.path(field), type));
         });
@@ -616,6 +664,10 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private static ObjectNode putReasonCode(ObjectNode line, @Nullable String reasonCode) {
         return reasonCode == null ? line : line.put("reason_code", reasonCode);
+    }
+
+    private static ObjectNode createCapLine(String operation, String participant, String currency) {
+        return createLine(operation).put("name", participant).put("currency", currency);
     }
 
     private static ObjectNode createParticipantLine(String name) {

@@ -137,6 +137,12 @@ class OpenApiCoverageTest {
                 client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
         addCalls("putAvailability", client -> client.setAvailability("bank", false));
+        addCalls("putCap", client -> client.putCap("bank", "EUR", 1));
+        addCalls("deleteCap", client -> client.deleteCap("bank", "EUR"));
+        addCalls("getCap", client -> client.getCap("bank", "EUR"));
+        addCalls("listCaps", client -> client.listCaps("bank"));
+        addCalls("bookSettlement", client -> client.bookSettlement("bank", "key", "EUR", 1, -2));
+        addCalls("listSettlements", client -> client.listSettlements("bank", 1, "cursor"));
         addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));
         addCalls("searchKey", client -> client.withLocalReads().searchKey("key", "bank", "cursor"));

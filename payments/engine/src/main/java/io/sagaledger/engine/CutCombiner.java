@@ -1,6 +1,7 @@
 package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.handler.CapOperations;
 import io.sagaledger.engine.handler.ParticipantReports;
 import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.Message;
@@ -16,6 +17,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
+import io.sagaledger.model.operation.cap.GetExposures;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
@@ -124,6 +126,7 @@ public final class CutCombiner {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);
             case GetPositions _ -> ParticipantReports.combinePositions(parts, streamGroupMovements());
+            case GetExposures _ -> CapOperations.combineExposures(parts);
             case GetUsage _ -> ParticipantReports.combineUsage(parts);
             default -> buildAudit();
         };

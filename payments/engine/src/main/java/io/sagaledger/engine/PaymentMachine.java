@@ -6,12 +6,14 @@ import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.handler.BranchCaptures;
 import io.sagaledger.engine.handler.Caller;
+import io.sagaledger.engine.handler.CapReservations;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
 import io.sagaledger.engine.handler.SuspensionBarrier;
 import io.sagaledger.engine.handler.TransferGroups;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
+import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.IssuanceClaim;
@@ -71,6 +73,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final SagaEngine engine;
     private final OperationHandlers handlers;
     private final TransferGroups groups;
+    private final CapReservations capReservations;
     private final Prefetcher prefetcher;
     private final CreditReceiver creditReceiver;
     private final CreditRepeater creditRepeater;
@@ -84,6 +87,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         engine = state.createEngine(history);
         handlers = new OperationHandlers(state, history, engine, new KeyLookup(state, history));
         groups = handlers.getTransferGroups();
+        capReservations = new CapReservations(state, engine, groups);
         prefetcher = new Prefetcher(state);
         creditReceiver = new CreditReceiver(state, history);
         creditRepeater = new CreditRepeater(state, history);
@@ -93,6 +97,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 engine,
                 creditRepeater,
                 new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups),
+                capReservations,
                 windowCloser);
     }
 
@@ -184,7 +189,8 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public @Nullable ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond) {
-        ApplyResult result = handlers.executeRequest(new Caller(principal, respond), (Request) write);
+        var caller = new Caller(principal, respond);
+        ApplyResult result = capReservations.finishWrite(caller, handlers.executeRequest(caller, (Request) write));
         finishCommand();
         return respond ? result : null;
     }
@@ -196,15 +202,18 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Credit credit -> creditReceiver.applyCredit(sourceShard, credit);
             case StepRequest request -> engine.applyRequest(sourceShard, request);
             case StepReply reply -> engine.applyReply(sourceShard, reply);
+            case Message.ForCap cap -> capReservations.applyMessage(sourceShard, (CapMessage) cap);
             case Message.ForGroup group -> groups.applyMessage(sourceShard, (GroupMessage) group);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 new SuspensionBarrier(state).onSettingsChange(write);
                 state.settings.applyChange(write);
+                state.caps.onSettingsChange(write, getSettings());
             }
             case Message.SettingsSnapshot(Settings snapshot) -> {
                 new SuspensionBarrier(state).onSettingsSnapshot(snapshot);
                 state.settings.applySnapshot(snapshot);
                 state.allowance.onSettingsSnapshot();
+                state.caps.onSettingsSnapshot(getSettings());
             }
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.Barrier barrier -> state.barriers.applyBarrier(sourceShard, barrier);
@@ -237,6 +246,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     private void finishCommand() {
         groups.applyLocalMessages();
+        capReservations.finishCommand();
         windowCloser.continueClose();
     }
 

@@ -42,6 +42,7 @@ public final class ReasonCodes {
             case VOIDED -> "DS02";
             case GROUP_FAILED, CAPACITY_EXCEEDED -> "ED05";
             case LOST_IN_RECOVERY -> "AB04";
+            case NET_DEBIT_CAP_EXCEEDED -> "AM23";
         };
         return new StatusReason(code, toApiName(reason));
     }
@@ -76,6 +77,8 @@ public final class ReasonCodes {
                     CONFLICT,
                     STALE_EPOCH,
                     PRECONDITION_FAILED,
+                    CAP_NOT_FOUND,
+                    NET_DEBIT_CAP_EXCEEDED,
                     TOKEN_NOT_FOUND,
                     WINDOW_NOT_FOUND,
                     ACCOUNT_EXISTS,

@@ -31,6 +31,8 @@ public enum ErrorCode implements Coded {
     QUOTA_EXCEEDED(16, 429),
     /** The attempt has no effect, ever. A node's heap or disk has no room for what it would add. */
     CAPACITY_EXCEEDED(17, 429),
+    CAP_NOT_FOUND(40, 404),
+    NET_DEBIT_CAP_EXCEEDED(41, 409),
     PRECONDITION_FAILED(18, 412);
 
     public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);

@@ -3,6 +3,7 @@ package io.sagaledger.model;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -98,6 +99,23 @@ public final class PositionTable {
         }
     }
 
+    /** Returns the total sent less the total received, modulo 2^64. */
+    public long getNetSentAmount(long capId) {
+        int offset = offsetsByKey.getOrDefault(capId, -1);
+        return offset < 0 ? 0 : getLowBits(offset + SENT) - getLowBits(offset + RECEIVED);
+    }
+
+    /** Passes each cap id and its {@link #getNetSentAmount} to {@code action}. */
+    public void forEachNetSentAmount(LongLongProcedure action) {
+        for (int offset = 0; offset < rows.size(); offset += columnCount) {
+            action.apply(rows.get(offset + KEY), getNetSentAmount(rows.get(offset + KEY)));
+        }
+    }
+
+    private long getLowBits(int index) {
+        return (rows.get(index + 1) << LOW_BITS) + rows.get(index);
+    }
+
     public long[] copyRows() {
         return rows.toArray();
     }
@@ -178,6 +196,6 @@ public final class PositionTable {
     }
 
     private static long toKey(int participantId, long currencyNumber) {
-        return ((long) participantId << Integer.SIZE) | currencyNumber;
+        return NetDebitCap.toId(participantId, currencyNumber);
     }
 }

@@ -25,7 +25,8 @@ public enum Reason implements Coded {
     GROUP_FAILED(16),
     /** A shard had no capacity or quota for its part of a group that had already started. */
     CAPACITY_EXCEEDED(17),
-    LOST_IN_RECOVERY(18);
+    LOST_IN_RECOVERY(18),
+    NET_DEBIT_CAP_EXCEEDED(19);
 
     public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
 

@@ -91,6 +91,11 @@ public interface Request extends MachineRequest {
         TransferId id();
     }
 
+    /** Executes on the shard that has the pools of the participant {@code name()}. */
+    interface ForParticipant extends Request {
+        String name();
+    }
+
     /** Executes on an explicit shard. */
     interface ForShard extends Request {
         int shard();

@@ -497,6 +497,23 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
+    /** {@code rows} are those of an {@link ExposureTable}. */
+    record Exposures(ParticipantRows rows) implements Response {
+        public List<ExposureTable.Exposure> listExposures() {
+            return ExposureTable.listExposures(rows);
+        }
+
+        @Override
+        public long estimateHeapBytes() {
+            return rows.estimateHeapBytes();
+        }
+    }
+
+    record BookedSettlement(String participant, Settlement settlement) implements Response {}
+
+    /** {@code nextCursor} is 0 on the last page. */
+    record SettlementPage(String participant, List<Settlement> settlements, long nextCursor) implements Response {}
+
     record Accounts(List<Account> accounts) implements Response {
         private static final long BYTES_PER_ACCOUNT = 64;
 

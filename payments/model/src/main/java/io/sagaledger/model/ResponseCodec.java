@@ -37,6 +37,9 @@ public final class ResponseCodec {
     private static final int MOVEMENTS_APPLIED = 57;
     private static final int COMMITTED_GROUPS = 58;
     private static final int USAGE = 82;
+    private static final int EXPOSURES = 210;
+    private static final int BOOKED_SETTLEMENT = 211;
+    private static final int SETTLEMENT_PAGE = 212;
     private static final int KEY_MATCH_PAGE = 116;
     private static final int WINDOW = 200;
     private static final int WINDOW_TOTALS = 201;
@@ -63,6 +66,9 @@ public final class ResponseCodec {
             case Response.Accounts _ -> ACCOUNTS;
             case Response.Positions _ -> POSITIONS;
             case Response.Usage _ -> USAGE;
+            case Response.Exposures _ -> EXPOSURES;
+            case Response.BookedSettlement _ -> BOOKED_SETTLEMENT;
+            case Response.SettlementPage _ -> SETTLEMENT_PAGE;
             case Response.Window _ -> WINDOW;
             case Response.WindowTotals _ -> WINDOW_TOTALS;
             case Response.WindowPage _ -> WINDOW_PAGE;
@@ -123,6 +129,16 @@ public final class ResponseCodec {
             }
             case Response.KeyMatchPage value -> {
                 writer.writeList(value.matches(), Response.KeyMatchPage.Match::writeTo);
+                writer.writeVarLong(value.nextCursor());
+            }
+            case Response.Exposures value -> value.rows().writeTo(writer);
+            case Response.BookedSettlement value -> {
+                writer.writeString(value.participant());
+                value.settlement().writeTo(writer);
+            }
+            case Response.SettlementPage value -> {
+                writer.writeString(value.participant());
+                writer.writeList(value.settlements(), Settlement::writeTo);
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.Usage value -> value.rows().writeTo(writer);
@@ -251,6 +267,11 @@ public final class ResponseCodec {
                 new Response.AccountPage(reader.readList(ResponseCodec::readAccount), reader.readVarLong());
             case KEY_MATCH_PAGE ->
                 new Response.KeyMatchPage(reader.readList(Response.KeyMatchPage.Match::readFrom), reader.readVarLong());
+            case EXPOSURES -> new Response.Exposures(ParticipantRows.readFrom(reader));
+            case BOOKED_SETTLEMENT -> new Response.BookedSettlement(reader.readString(), Settlement.readFrom(reader));
+            case SETTLEMENT_PAGE ->
+                new Response.SettlementPage(
+                        reader.readString(), reader.readList(Settlement::readFrom), reader.readVarLong());
             case USAGE -> new Response.Usage(ParticipantRows.readFrom(reader));
             case WINDOW ->
                 new Response.Window(SettlementWindow.readFrom(reader), reader.readNullable(ParticipantRows::readFrom));

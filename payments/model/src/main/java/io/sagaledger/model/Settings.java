@@ -29,6 +29,7 @@ import org.pcollections.TreePMap;
  * @param featureLevel the level that the operator has finalized, or 0
  * @param idRanges an index of the ranges of all participants, by their first id
  * @param registeredCurrencies the sorted codes that new accounts may have besides those of ISO 4217
+ * @param caps by {@link NetDebitCap#toId cap id}
  */
 public record Settings(
         long version,
@@ -41,7 +42,8 @@ public record Settings(
         int featureLevel,
         OperatorTokens operatorTokens,
         PSortedMap<Long, IdRange> idRanges,
-        List<String> registeredCurrencies)
+        List<String> registeredCurrencies,
+        PSortedMap<Long, NetDebitCap> caps)
         implements MachineSettings {
     public static final Settings EMPTY = new Settings(
             0,
@@ -54,7 +56,8 @@ public record Settings(
             0,
             OperatorTokens.INITIAL,
             TreePMap.empty(),
-            List.of());
+            List.of(),
+            TreePMap.empty());
 
     /** The versions from this one on follow a forced recovery or a restore. */
     public static final long FIRST_RECOVERED_VERSION = 1 << 24;
@@ -328,6 +331,10 @@ public record Settings(
         return copyWith(copy -> copy.registeredCurrencies = codes);
     }
 
+    public Settings withCaps(PSortedMap<Long, NetDebitCap> newCaps) {
+        return copyWith(copy -> copy.caps = newCaps);
+    }
+
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {
         return map instanceof PSortedMap<String, V> sorted ? sorted : TreePMap.from(map);
     }
@@ -354,7 +361,8 @@ public record Settings(
                 copy.featureLevel,
                 copy.operatorTokens,
                 copy.idRanges,
-                copy.registeredCurrencies);
+                copy.registeredCurrencies,
+                copy.caps);
     }
 
     private static final class Builder {
@@ -369,6 +377,7 @@ public record Settings(
         private OperatorTokens operatorTokens;
         private PSortedMap<Long, IdRange> idRanges;
         private List<String> registeredCurrencies;
+        private PSortedMap<Long, NetDebitCap> caps;
 
         Builder(Settings source) {
             version = source.version;
@@ -382,6 +391,7 @@ public record Settings(
             operatorTokens = source.operatorTokens;
             idRanges = source.idRanges;
             registeredCurrencies = source.registeredCurrencies;
+            caps = source.caps;
         }
     }
 }

@@ -23,6 +23,7 @@ final class SettingsCodec {
     private static final long HAS_ACCOUNT_RULES = HAS_OPERATOR_TOKENS << 3;
 
     private static final long HAS_DELIVERIES = HAS_OPERATOR_TOKENS << 4;
+    private static final long HAS_CAPS = HAS_OPERATOR_TOKENS << 5;
 
     private SettingsCodec() {}
 
@@ -43,6 +44,7 @@ final class SettingsCodec {
         boolean hasAccountRules =
                 !controls.isEmpty() || !settings.registeredCurrencies().isEmpty();
         writer.writeVarLong(settings.featureLevel()
+                | (settings.caps().isEmpty() ? 0 : HAS_CAPS)
                 | (deliveries.isEmpty() ? 0 : HAS_DELIVERIES)
                 | (hasAccountRules ? HAS_ACCOUNT_RULES : 0)
                 | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
@@ -64,6 +66,9 @@ final class SettingsCodec {
         }
         if (!deliveries.isEmpty()) {
             writer.writeMap(deliveries, Delivery::writeTo);
+        }
+        if (!settings.caps().isEmpty()) {
+            NetDebitCap.writeCaps(settings.caps(), writer);
         }
     }
 
@@ -95,6 +100,9 @@ final class SettingsCodec {
         }
         if ((levelAndFlags & HAS_DELIVERIES) != 0) {
             settings = applyValues(settings, reader.readMap(Delivery::readFrom), Participant::withDelivery);
+        }
+        if ((levelAndFlags & HAS_CAPS) != 0) {
+            settings = settings.withCaps(NetDebitCap.readCaps(reader));
         }
         return settings.withFeatureLevel((int) levelAndFlags);
     }

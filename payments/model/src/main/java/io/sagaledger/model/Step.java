@@ -10,6 +10,7 @@ public record Step(Name name, int site, long epoch, long timeMillis) {
     public enum Name implements Coded {
         HOLD(0),
         CHECK(1),
+        RESERVE_CAP(11),
         APPROVE(2),
         RESOLVE_PAYEE(7),
         PAYEE_APPROVE(9),

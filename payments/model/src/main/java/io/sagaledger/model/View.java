@@ -19,6 +19,8 @@ public sealed interface View
                 View.Revocation,
                 View.Fee,
                 View.Fees,
+                View.Cap,
+                View.CapExposure,
                 View.Currencies,
                 View.RetentionPeriods {
     /** Returns the transfers that this view contains. */
@@ -75,6 +77,12 @@ public sealed interface View
     record Fee(String currency, Settings.FeeSchedule schedule) implements View {}
 
     record Fees(Map<String, Settings.FeeSchedule> schedules) implements View {}
+
+    /** {@code amount} is null after a removal. */
+    record Cap(
+            String participant, String currency, @Nullable Long amount) implements View {}
+
+    record CapExposure(ExposureTable.Exposure exposure) implements View {}
 
     record RetentionPeriods(Retention retention) implements View {}
 }

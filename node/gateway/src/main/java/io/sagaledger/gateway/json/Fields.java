@@ -215,7 +215,7 @@ public final class Fields implements RequestFields {
         long value = switch (getType(field)) {
             case INTEGER -> numbers[field.ordinal()];
             case PARAMETER -> FieldParsers.parseDigits(texts[field.ordinal()]);
-            default -> -1;
+            default -> Long.MIN_VALUE;
         };
         if (value < minimum || value > maximum) {
             throw createViolation(field, "must be an integer from " + minimum + " to " + maximum);

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.sagaledger.model.ExposureTable;
 import io.sagaledger.model.IsoCurrencies;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.OperatorTokens;
@@ -8,6 +9,7 @@ import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Settlement;
 import io.sagaledger.model.View;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
@@ -28,6 +30,12 @@ public final class OperatorJson {
             case Response.Positions positions -> ParticipantJson.writePositions(json, positions);
             case Response.Window window -> WindowJson.writeWindow(json, window);
             case Response.WindowPage page -> WindowJson.writePage(json, page);
+            case Response.Exposures exposures -> CapJson.writeExposures(json, exposures);
+            case View.CapExposure(ExposureTable.Exposure exposure) -> CapJson.writeExposure(json, exposure);
+            case View.Cap cap -> CapJson.writeCap(json, cap);
+            case Response.BookedSettlement(String participant, Settlement settlement) ->
+                CapJson.writeSettlement(json, participant, settlement);
+            case Response.SettlementPage page -> CapJson.writeSettlements(json, page);
             case Response.LossPage page -> LossJson.writePage(json, page);
             case Response.KeyMatchPage page -> writeKeyMatches(json, page);
             case Response.ReleasedHolds released -> {

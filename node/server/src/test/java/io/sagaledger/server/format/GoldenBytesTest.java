@@ -15,6 +15,7 @@ import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.OperatorWriteRecord;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
@@ -27,6 +28,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -153,7 +155,9 @@ class GoldenBytesTest {
         golden.addSamples(
                 Stream.<Class<? extends Message>>concat(
                         SampleGenerator.streamVariants(Message.class).filter(Class::isRecord),
-                        SampleGenerator.streamVariants(GroupMessage.class)),
+                        Stream.concat(
+                                SampleGenerator.streamVariants(GroupMessage.class),
+                                SampleGenerator.streamVariants(CapMessage.class))),
                 MessageCodec::writeMessage,
                 MessageCodec::readMessage);
         golden.<Message>addValue(
@@ -170,6 +174,12 @@ class GoldenBytesTest {
         golden.<Message>addValue(
                 "SettingsSnapshot/pull",
                 new Message.SettingsSnapshot(Settings.EMPTY.withParticipant(pullingBank)),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
+        golden.<Message>addValue(
+                "SettingsSnapshot/cap",
+                new Message.SettingsSnapshot(Settings.EMPTY.withCaps(
+                        Settings.EMPTY.caps().plus(NetDebitCap.toId(1, "EUR"), new NetDebitCap(900, 7)))),
                 MessageCodec::writeMessage,
                 MessageCodec::readMessage);
         var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))
@@ -288,7 +298,8 @@ class GoldenBytesTest {
         transfer.setReason(generator == SampleGenerator.FULL ? generator.createSample(Reason.class) : null);
         for (Step.Name step :
                 generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
-            if (featureLevel > FeatureLevel.LEVEL_2 || step.getCode() <= LAST_LEVEL_2_STEP_CODE) {
+            if ((featureLevel > FeatureLevel.LEVEL_2 || step.getCode() <= LAST_LEVEL_2_STEP_CODE)
+                    && (featureLevel > FeatureLevel.LEVEL_4 || step != Step.Name.RESERVE_CAP)) {
                 transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
             }
         }

@@ -100,6 +100,10 @@ public enum SampleGenerator {
     }
 
     private Object createValue(Type type, String path) {
+        if (path.endsWith(".caps")) {
+            // Release 0.4.0 has no such component, and the samples keep its bytes.
+            return TreePMap.empty();
+        }
         if (type instanceof ParameterizedType generic) {
             return createContainer(generic, path);
         }

@@ -132,6 +132,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_5);
     }
 
+    /** Returns whether a snapshot has the allowances and pools of net debit caps, and the settlements. */
+    public boolean enforcesCaps() {
+        return isAtLeast(LEVEL_5);
+    }
+
     // History
 
     /** Returns whether the audit log omits the repeated creation of an account. */

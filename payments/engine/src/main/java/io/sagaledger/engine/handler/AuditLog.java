@@ -11,6 +11,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.OperatorActions;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.window.CloseWindow;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
@@ -33,6 +34,8 @@ final class AuditLog {
                 && !(request instanceof RecordAction)
                 && OperatorActions.isRecorded(request)
                 && !isRepeatedCreation(request)
+                && !(request instanceof BookSettlement settlement
+                        && new CapOperations(state).findOriginal(settlement) != null)
                 && !(request instanceof CloseWindow close && close.window() != state.windowRegistry.getOpenWindow());
     }
 

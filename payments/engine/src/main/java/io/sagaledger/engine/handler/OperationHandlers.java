@@ -26,6 +26,9 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.model.operation.cap.BookSettlement;
+import io.sagaledger.model.operation.cap.GetExposures;
+import io.sagaledger.model.operation.cap.ListSettlements;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.SetCapacity;
@@ -111,6 +114,7 @@ public final class OperationHandlers {
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
         var reports = new ParticipantReports(state);
+        var caps = new CapOperations(state);
         var windows = new WindowOperations(state);
         var settings = new SettingsOperations(state);
 
@@ -154,6 +158,9 @@ public final class OperationHandlers {
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
         addHandler(GetPositions.SPEC, reports::capturePositions);
         addHandler(GetUsage.SPEC, reports::captureUsage);
+        addHandler(GetExposures.SPEC, caps::captureExposures);
+        addHandler(BookSettlement.SPEC, caps::bookSettlement);
+        addHandler(ListSettlements.SPEC, caps::listSettlements);
         addHandler(CloseWindow.SPEC, windows::closeWindow);
         addHandler(GetWindow.SPEC, windows::getWindow);
         addHandler(ListWindows.SPEC, windows::listWindows);

@@ -341,6 +341,9 @@ final class SagaStarter {
         saga.setPayee(payee);
         state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
+        if (state.caps.allowances.isCapped(saga.getCapId())) {
+            saga.setDefinition(SagaDefinitions.getCappedDefinition(saga.getDefinition()));
+        }
         if (saga.getDefinition().isMetered()) {
             saga.setFeeSchedule(state.settings.getFeeSchedule(currency));
             saga.setFee(Money.calculateFee(saga.getFeeSchedule(), saga.getAmount()));

@@ -10,6 +10,9 @@ import io.sagaledger.replica.machine.MachineMessage;
 
 /** What one shard sends to another through their exactly-once FIFO channel. */
 public sealed interface Message extends MachineMessage {
+    /** The messages of {@link CapMessage}. */
+    non-sealed interface ForCap extends Message {}
+
     /** A frequent message. It is a view of its row, which a log entry stores in columns. */
     sealed interface WithRow extends Message permits Credit, StepRequest, StepReply {
         Row row();

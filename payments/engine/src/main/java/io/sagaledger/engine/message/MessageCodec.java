@@ -56,6 +56,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case Credit credit -> writeRow(CREDIT, credit, writer);
             case StepRequest request -> writeRow(STEP_REQUEST, request, writer);
             case StepReply reply -> writeRow(STEP_REPLY, reply, writer);
+            case Message.ForCap cap -> ((CapMessage) cap).writeTo(writer);
             case Message.ForGroup group -> ((GroupMessage) group).writeTo(writer);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
@@ -237,7 +238,8 @@ public final class MessageCodec implements RecordFormat<Message> {
             case ALLOWANCE_RECALL -> new Message.AllowanceRecall(reader.readString());
             case ALLOWANCE_RETURN ->
                 new Message.AllowanceReturn(reader.readString(), reader.readVarLong(), reader.readVarLong());
-            default -> GroupMessage.readBody(tag, reader);
+            default ->
+                CapMessage.hasTypeCode(tag) ? CapMessage.readBody(tag, reader) : GroupMessage.readBody(tag, reader);
         };
     }
 

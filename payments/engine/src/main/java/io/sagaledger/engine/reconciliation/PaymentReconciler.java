@@ -50,6 +50,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     private final SagaEngine engine;
     private final CreditRepeater creditRepeater;
     private final GroupReconciler groups;
+    private final ChannelListener caps;
     private final WindowCloser windowCloser;
 
     public PaymentReconciler(
@@ -57,7 +58,9 @@ public final class PaymentReconciler implements ChannelReconciler {
             SagaEngine engine,
             CreditRepeater creditRepeater,
             GroupReconciler groups,
+            ChannelListener caps,
             WindowCloser windowCloser) {
+        this.caps = caps;
         this.windowCloser = windowCloser;
         this.groups = groups;
         this.creditRepeater = creditRepeater;
@@ -320,6 +323,7 @@ public final class PaymentReconciler implements ChannelReconciler {
                 groups.groupResumer().run();
             });
         }
+        caps.onResumption();
         windowCloser.applyResumption(peerShard);
     }
 
@@ -352,6 +356,7 @@ public final class PaymentReconciler implements ChannelReconciler {
             state.barriers.applyChannelReset(peerShard);
             completeCreditedSagas(peerShard);
             engine.repeatRequests(peerShard);
+            caps.onChannelReset(peerShard);
             if (context.getRules().repairsLosses()) {
                 repeatPayeeLookups(peerShard);
                 groups.applyChannelReset(peerShard);

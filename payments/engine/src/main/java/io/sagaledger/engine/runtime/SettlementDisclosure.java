@@ -69,6 +69,7 @@ enum SettlementDisclosure implements DisclosureRules {
                     Response.GroupStatus _,
                     Response.MovementsApplied _,
                     Response.ReleasedHolds _,
+                    Response.SettlementPage _,
                     Response.CurrentSettings _ -> {}
             default -> credits.addAll();
         }

@@ -9,6 +9,7 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -165,6 +166,11 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
 
     public void markExemptFromSuspension() {
         TransferRow.EXEMPT_FROM_SUSPENSION.set(values, 1);
+    }
+
+    /** Returns the id of the cap that the payer's participant may have. */
+    public long getCapId() {
+        return NetDebitCap.toId(getPayerParticipantId(), getCurrencyNumber());
     }
 
     public StepDefinition getCurrentStep() {

@@ -3,7 +3,9 @@ package io.sagaledger.engine.saga;
 import io.sagaledger.codec.Coded;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The steps of one kind of saga. A saga stores its definition's code, so a released definition never changes: new rules get a new code,
@@ -52,6 +54,14 @@ public final class SagaDefinition implements Coded {
                     "definition code=%d needs a local first step, only local or remote steps after pivot=%s, and at most %d steps that wait"
                             .formatted(code, pivot, SagaRow.MAX_WAIT_COUNT));
         }
+    }
+
+    /** Returns a definition with {@code newCode} in which {@code step} follows the step {@code predecessor}. */
+    public SagaDefinition withStep(int newCode, Step.Name predecessor, StepDefinition step) {
+        List<StepDefinition> newSteps = new ArrayList<>(List.of(steps));
+        newSteps.add(getStepIndex(predecessor) + 1, step);
+        return new SagaDefinition(
+                newCode, kind, metered, steps[pivotIndex].name(), newSteps.toArray(StepDefinition[]::new));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.cap.CapAllowances;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
@@ -49,6 +50,7 @@ public final class SagaTable {
     private final MachineContext context;
     private final Ledger ledger;
     private final RefundCounters refunds;
+    private final SagaExposures exposures;
     private final RefundFilter refundFilter = new RefundFilter();
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private BlobTable details = new BlobTable();
@@ -82,7 +84,12 @@ public final class SagaTable {
     }
 
     public SagaTable(
-            CodeTable<SagaDefinition> definitions, MachineContext context, Ledger ledger, RefundCounters refunds) {
+            CodeTable<SagaDefinition> definitions,
+            MachineContext context,
+            Ledger ledger,
+            RefundCounters refunds,
+            CapAllowances capAllowances) {
+        exposures = new SagaExposures(capAllowances);
         this.definitions = definitions;
         reusedSaga = new Saga(definitions);
         this.refunds = refunds;
@@ -257,7 +264,10 @@ public final class SagaTable {
         countTransfer(saga);
         if (saga.slot != SlotTable.NO_SLOT) {
             updateRow(saga);
-        } else if (!saga.getState().isTerminal()) {
+            return;
+        }
+        exposures.countSaga(saga, 0);
+        if (!saga.getState().isTerminal()) {
             insertRow(saga);
         }
     }
@@ -398,7 +408,7 @@ public final class SagaTable {
         deadlines.restore(chunks);
         activeSagas.restore(chunks);
         forEachSaga(saga -> {
-            indexSaga(saga);
+            indexRestoredSaga(saga);
             if (saga.isBeforePivot()) {
                 indexStoppedTimer(saga);
             }
@@ -423,7 +433,7 @@ public final class SagaTable {
                 reusedSaga.setDetails(SagaDetails.decode(storedDetails.get(SagaRow.getDetailsHandle(row))));
                 storeDetails(reusedSaga);
                 row.copyFrom(reusedSaga.getValues(), SagaRow.COLUMN_COUNT);
-                indexSaga(reusedSaga);
+                indexRestoredSaga(reusedSaga);
             }
         }
     }
@@ -449,6 +459,11 @@ public final class SagaTable {
     public long getOldestActivationMillis() {
         int slot = activeSagas.getFirstSlot();
         return slot == SlotTable.NO_SLOT ? 0 : loadSaga(slot).getActivation().timeMillis();
+    }
+
+    private void indexRestoredSaga(Saga saga) {
+        indexSaga(saga);
+        exposures.restoreSaga(rows.get(saga.slot), saga.getCurrentStep());
     }
 
     private void indexSaga(Saga saga) {
@@ -493,6 +508,7 @@ public final class SagaTable {
 
     private void updateRow(Saga saga) {
         Row row = rows.get(saga.slot);
+        exposures.updateSaga(row, getStep(row), saga);
         if (saga.storedDetailBytes != saga.getDetailBytes()) {
             replaceDetails(saga, row);
         }

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.engine.cap.CapAllowances;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
@@ -24,6 +25,7 @@ public record StepContext(
         OutcomeNotices notices,
         Predicate<Saga> hasPayeeNoticeCapacity,
         RefundCounters refunds,
+        CapAllowances capAllowances,
         LegTracker legs,
         LossTable losses,
         CreditBarriers barriers,

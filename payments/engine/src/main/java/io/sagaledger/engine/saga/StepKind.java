@@ -9,5 +9,8 @@ public enum StepKind {
     /** A verdict on the owner's call. Its action is an {@link EndpointAction}. */
     CALL_ENDPOINT,
     /** A client's decision. */
-    AWAIT_DECISION
+    AWAIT_DECISION,
+
+    /** Allowance of a net debit cap, and before that the payee's participant if it is unknown. */
+    AWAIT_ALLOWANCE
 }

@@ -7,6 +7,7 @@ import io.sagaledger.codec.ChunkWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.cap.NetDebitCaps;
 import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.capacity.QuotaAllowances;
 import io.sagaledger.engine.capacity.QuotaPools;
@@ -44,6 +45,7 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
@@ -89,6 +91,7 @@ public final class MachineState {
     public final QuotaAllowances quotaAllowances;
     public final QuotaPools quotaPools;
     public final RecentUpdates recentUpdates;
+    public final NetDebitCaps caps;
     public final WindowRegistry windowRegistry;
 
     /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
@@ -109,14 +112,16 @@ public final class MachineState {
         defaultRetention = config.defaultRetention();
         pageCopier = config.pageCopier();
         refunds = new RefundCounters(context, ledger);
-        sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
+        awaitedPeers = new AwaitedPeers(context);
+        caps = new NetDebitCaps(context, config.scratchSpace(), () -> !awaitedPeers.isEmpty());
+        sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds, caps.allowances);
         settings = new ReplicatedSettings(
                 config.sharding().shardCount(), new SettingsChannel(context, this::canConfirmSettings));
         notices = new OutcomeNotices(context, ledger);
         allowance = new IssuanceAllowance(context);
         groups = new GroupTable(context);
         groupOutbox = new GroupOutbox(context);
-        awaitedPeers = new AwaitedPeers(context);
+
         legs = new LegTracker(context, groups, groupOutbox, awaitedPeers);
         collectedFees = new CollectedFees(context);
         capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices);
@@ -149,6 +154,7 @@ public final class MachineState {
                         saga -> capacity.hasPayeeNoticeCapacity(
                                 saga.getPayerParticipantId(), saga.getPayeeParticipantId()),
                         refunds,
+                        caps.allowances,
                         legs,
                         losses,
                         barriers,
@@ -188,6 +194,11 @@ public final class MachineState {
                 .listUnsealedWindows()
                 .forEach(window -> positions.addCountedRows(window.totals().copyRows(participantId)));
         return positions;
+    }
+
+    /** Returns this shard's part of the payments sent, less those received, for {@code capId}. */
+    public long getNetSentAmount(long capId) {
+        return sumPositions(NetDebitCap.getParticipantId(capId)).getNetSentAmount(capId);
     }
 
     public long getKeyCutoffMillis() {
@@ -246,6 +257,7 @@ public final class MachineState {
                 losses.takeSnapshot(),
                 groups.takeSnapshot(),
                 bookingReceipts.takeSnapshot(),
+                caps.takeSnapshot(),
                 notices.takeSnapshot()));
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
@@ -318,6 +330,7 @@ public final class MachineState {
         losses.restoreLosses(chunks);
         groups.restore(chunks);
         bookingReceipts.restore(chunks);
+        caps.restore(chunks);
         format.restoreNotices(chunks, notices);
     }
 

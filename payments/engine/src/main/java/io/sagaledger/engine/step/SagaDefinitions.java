@@ -5,6 +5,7 @@ import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The table of all saga definitions. */
 public final class SagaDefinitions {
@@ -83,7 +84,16 @@ public final class SagaDefinitions {
     /** It has no deadline once it has voted, because its coordinator may have committed. */
     public static final SagaDefinition LEG = createLeg(11, Step.Name.COMMIT);
 
-    public static final List<SagaDefinition> ALL = List.of(
+    /** Separates the code of a definition from that of its copy with the step {@code reserve_cap}. */
+    private static final int CAPPED_CODE_OFFSET = 32;
+
+    private static final List<SagaDefinition> CAPPED = Stream.of(
+                    TRANSFER, PAYEE_APPROVED_TRANSFER, HOLD, REFUND, FIRST_LEG, LEG)
+            .map(definition ->
+                    definition.withStep(definition.getCode() + CAPPED_CODE_OFFSET, Step.Name.HOLD, ReserveCapStep.STEP))
+            .toList();
+
+    private static final List<SagaDefinition> UNCAPPED = List.of(
             TRANSFER,
             HOLD,
             REFUND,
@@ -96,9 +106,17 @@ public final class SagaDefinitions {
             Level1Definitions.MIGRATED_HOLD,
             Level1Definitions.REFUND);
 
+    public static final List<SagaDefinition> ALL =
+            Stream.concat(UNCAPPED.stream(), CAPPED.stream()).toList();
+
     public static final CodeTable<SagaDefinition> CODES = new CodeTable<>("saga definition", ALL);
 
     private SagaDefinitions() {}
+
+    /** Returns the definition that replaces {@code uncapped} for a new saga whose payer's participant has a net debit cap. */
+    public static SagaDefinition getCappedDefinition(SagaDefinition uncapped) {
+        return CODES.get(uncapped.getCode() + CAPPED_CODE_OFFSET);
+    }
 
     private static SagaDefinition createLeg(int code, Step.Name pivot) {
         return new SagaDefinition(

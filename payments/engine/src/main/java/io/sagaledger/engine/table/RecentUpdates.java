@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -76,6 +77,7 @@ public final class RecentUpdates {
             case RotateSigningSecret rotation -> "participant " + rotation.name();
             case RetireSigningSecrets retirement -> "participant " + retirement.name();
             case PutAvailability put -> "availability " + put.name();
+            case PutCap put -> "cap " + put.name() + " " + put.currency();
             case PutFee put -> "fee " + put.currency();
             case RegisterCurrency registration -> "currency " + registration.currency();
             case PutRetention _ -> "retention";

@@ -14,6 +14,10 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.model.operation.cap.BookSettlement;
+import io.sagaledger.model.operation.cap.GetExposures;
+import io.sagaledger.model.operation.cap.ListSettlements;
+import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -123,6 +127,10 @@ public final class Operations {
             ListAccounts.SPEC,
             GetPositions.SPEC,
             GetUsage.SPEC,
+            PutCap.SPEC,
+            GetExposures.SPEC,
+            BookSettlement.SPEC,
+            ListSettlements.SPEC,
             CloseWindow.SPEC,
             GetWindow.SPEC,
             ListWindows.SPEC,

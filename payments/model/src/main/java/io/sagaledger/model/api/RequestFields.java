@@ -24,7 +24,7 @@ public interface RequestFields {
     /** Like {@link #hasValue}, for a field that must be an object. */
     boolean hasObject(Field field);
 
-    /** Returns a required integer; {@code minimum} is not negative. */
+    /** Returns a required integer. Only a field of the body can be negative. */
     long getInteger(Field field, long minimum, long maximum);
 
     boolean getBoolean(Field field);

@@ -1,5 +1,6 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Request;
 import io.sagaledger.replica.machine.Sharding;
 
@@ -8,6 +9,7 @@ public enum ShardKey {
     ACCOUNT(Request.ForAccount.class),
     TRANSFER(Request.ForTransfer.class),
     EXPLICIT(Request.ForShard.class),
+    PARTICIPANT(Request.ForParticipant.class),
     /** The control shard, which holds the settings. */
     CONTROL(Request.class),
     /** Several shards at a consistent cut. The worker of the control shard coordinates them. */
@@ -28,6 +30,7 @@ public enum ShardKey {
             case ACCOUNT -> sharding.getShard(((Request.ForAccount) request).account());
             case TRANSFER -> ((Request.ForTransfer) request).id().shard();
             case EXPLICIT -> ((Request.ForShard) request).shard();
+            case PARTICIPANT -> NetDebitCap.getPoolShard(((Request.ForParticipant) request).name(), sharding);
             case CONTROL, CUT -> sharding.getControlShard();
         };
     }

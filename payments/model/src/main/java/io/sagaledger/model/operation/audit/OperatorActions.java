@@ -9,11 +9,14 @@ import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settlement;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cap.BookSettlement;
+import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -103,6 +106,16 @@ public final class OperatorActions {
             case PutAvailability write ->
                 describeParticipant("put_availability", write.name())
                         .withText("available", Boolean.toString(write.available()));
+            case PutCap write ->
+                describeParticipant(write.amount() == null ? "delete_cap" : "put_cap", write.name())
+                        .withText("currency", write.currency())
+                        .withNumberUnless("amount", Objects.requireNonNullElse(write.amount(), -1L), -1);
+            case BookSettlement write ->
+                describeParticipant("book_settlement", write.name())
+                        .withText("key", write.key())
+                        .withText("currency", write.currency())
+                        .withNumberUnless("window", write.window(), Settlement.NO_WINDOW)
+                        .withNumber("amount", write.amount());
             case RotateSigningSecret write -> describeParticipant("rotate_signing_secret", write.name());
             case RetireSigningSecrets write -> describeParticipant("retire_signing_secrets", write.name());
             case CreateToken write -> describeParticipant("create_token", write.participant());

@@ -1,0 +1,91 @@
+package io.sagaledger.model;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sums the terms of exposures by cap id. A shard's terms may wrap around, because only their sum over all shards must fit a long. */
+public final class ExposureTable {
+    public enum Term {
+        RESERVED,
+        /** The completed payments sent, less those received. */
+        NET_SENT,
+        SETTLED,
+        /** The cap's amount plus 1, or 0 without a cap. */
+        CAP
+    }
+
+    /** The cap id precedes the terms. */
+    private static final int COLUMN_COUNT = 1 + Term.values().length;
+
+    private final LongIntHashMap offsetsByCapId = new LongIntHashMap();
+    private final LongArrayList rows = new LongArrayList();
+
+    /** One participant's exposure in one currency; {@code capAmount} is null without a cap. */
+    public record Exposure(
+            String participant, String currency, @Nullable Long capAmount, long reserved, long netSent, long settled) {
+        public long getAmount() {
+            return reserved + netSent - settled;
+        }
+
+        /** Returns what the participant can still pay, which is negative above the cap, or null without a cap. */
+        public @Nullable Long getHeadroom() {
+            return capAmount == null ? null : capAmount - getAmount();
+        }
+    }
+
+    public void addTerm(long capId, Term term, long amount) {
+        if (amount != 0) {
+            int offset = findOrInsert(capId);
+            rows.buffer[offset + 1 + term.ordinal()] += amount;
+        }
+    }
+
+    /** Adds the result of {@link #copyRows} of another table. */
+    public void addRows(long[] source) {
+        for (int sourceOffset = 0; sourceOffset < source.length; sourceOffset += COLUMN_COUNT) {
+            int offset = findOrInsert(source[sourceOffset]);
+            for (int column = 1; column < COLUMN_COUNT; column++) {
+                rows.buffer[offset + column] += source[sourceOffset + column];
+            }
+        }
+    }
+
+    public long[] copyRows() {
+        return rows.toArray();
+    }
+
+    /** Decodes the rows that have a name, in the order of participant and currency. */
+    static List<Exposure> listExposures(ParticipantRows source) {
+        long[] values = source.values();
+        List<Exposure> exposures = new ArrayList<>();
+        for (int offset = 0; offset < values.length; offset += COLUMN_COUNT) {
+            String name = source.namesById().get(NetDebitCap.getParticipantId(values[offset]));
+            long capTerm = values[offset + 1 + Term.CAP.ordinal()];
+            if (name != null) {
+                exposures.add(new Exposure(
+                        name,
+                        NetDebitCap.getCurrency(values[offset]),
+                        capTerm == 0 ? null : capTerm - 1,
+                        values[offset + 1 + Term.RESERVED.ordinal()],
+                        values[offset + 1 + Term.NET_SENT.ordinal()],
+                        values[offset + 1 + Term.SETTLED.ordinal()]));
+            }
+        }
+        exposures.sort(Comparator.comparing(Exposure::participant).thenComparing(Exposure::currency));
+        return exposures;
+    }
+
+    private int findOrInsert(long capId) {
+        int offset = offsetsByCapId.getOrDefault(capId, rows.size());
+        if (offset == rows.size()) {
+            rows.resize(offset + COLUMN_COUNT);
+            rows.set(offset, capId);
+            offsetsByCapId.put(capId, offset);
+        }
+        return offset;
+    }
+}
