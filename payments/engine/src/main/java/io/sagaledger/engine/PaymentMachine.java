@@ -219,6 +219,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.Barrier barrier -> state.barriers.applyBarrier(sourceShard, barrier);
             case Message.BarrierReply reply -> new SuspensionBarrier(state).applyBarrierReply(sourceShard, reply);
             case Message.RefusedCredit(Losses.Transfer credit) -> creditReceiver.applyRefusal(credit);
+            case Message.MissingCredits(long firstMillis) -> state.watermarks.recordRepair(firstMillis);
             case Message.RepeatCredit(Losses.Transfer credit) -> creditRepeater.applyRequest(credit);
             case Message.RepeatResult result -> creditRepeater.applyResult(result);
             case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);

@@ -47,14 +47,21 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard of a transfer's payer or payee loses entries. */
+@ParameterizedClass(name = "attested={0}")
+@ValueSource(booleans = {false, true})
 class LossTest {
     private static final int PAYER_SHARD = 0;
     private static final int PAYEE_SHARD = 1;
     private static final CreateTransfer REQUEST = createRequest("key", PAYEE, 30, false);
+
+    @Parameter
+    boolean attested;
 
     private TestCluster cluster = new TestCluster();
 
@@ -274,7 +281,7 @@ class LossTest {
         Runnable payerRollback = cluster.prepareRollback(PAYER_SHARD);
         rollback.run();
         cluster.reconcileShards();
-        cluster.deliverMessage(PAYER_SHARD);
+        while (cluster.deliverMessage(PAYER_SHARD, PAYEE_SHARD)) {}
 
         recoverCluster(forgetsTheLoss ? payerRollback : () -> {});
 
@@ -508,6 +515,7 @@ class LossTest {
     }
 
     private void createAccounts() {
+        cluster.setAttestsPayees(attested);
         cluster.createAccount(PAYER, null, 1_000);
         cluster.createAccount(PAYEE, null, 1_000);
     }

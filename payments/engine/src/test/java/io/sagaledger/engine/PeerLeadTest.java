@@ -7,12 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery rolls back a shard whose log time is ten minutes ahead of its peer's. */
+@ParameterizedClass(name = "attested={0}")
+@ValueSource(booleans = {false, true})
 class PeerLeadTest {
     private static final long LEAD_MILLIS = 600_000;
     private static final CreateTransfer REQUEST =
             new CreateTransfer(PAYERS[0], "key", PAYEES[1], 30, TestCluster.TIMEOUT_MILLIS, null, false, true);
+
+    @Parameter
+    boolean attested;
 
     private final GroupFixture fixture = new GroupFixture(null, new TestCluster(1_000));
     private final TestCluster cluster = fixture.cluster;
@@ -44,6 +52,7 @@ class PeerLeadTest {
     }
 
     private void loseWrite(int shard, Runnable write) {
+        cluster.setAttestsPayees(attested);
         cluster.addLead(shard, LEAD_MILLIS);
         long divergenceMillis = cluster.getTimeMillis() + LEAD_MILLIS;
         Runnable rollback = cluster.prepareRollback(shard);

@@ -28,6 +28,7 @@ import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -38,6 +39,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.Sharding;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -70,6 +73,7 @@ final class TestCluster {
     private long timeMillis = Duration.ofDays(20_000).toMillis();
     private long epoch = 1;
     private int entryCount;
+    private boolean attestsPayees;
 
     /** Creates a cluster whose followers restart from a snapshot before every entry. */
     TestCluster() {
@@ -125,6 +129,11 @@ final class TestCluster {
         assertThat(((Response.Problem) response).field() != null).isEqualTo(expected == ErrorCode.INVALID_REQUEST);
     }
 
+    /** Makes the cluster attach a fresh attestation to each transfer that has none, as a gateway does. */
+    void setAttestsPayees(boolean attestsPayees) {
+        this.attestsPayees = attestsPayees;
+    }
+
     TestReplica getOwner(int shard) {
         return owners.get(shard);
     }
@@ -167,6 +176,11 @@ final class TestCluster {
             epoch = timeMillis;
             changeOwners();
             setKnownGeneration(shard, shard, epoch);
+            for (int peer = 0; attestsPayees && peer < SHARDING.shardCount(); peer++) {
+                if (peer != shard) {
+                    setKnownGeneration(shard, peer, ReconciledGenerations.SUSPENDED);
+                }
+            }
         };
     }
 
@@ -185,11 +199,22 @@ final class TestCluster {
     }
 
     void reconcileShards(int firstShard, int secondShard, long firstMillis) {
+        reconcileShards(firstShard, secondShard, (_, _) -> firstMillis);
+    }
+
+    /** Lets each shard select its first window, after one of them lost its entries since {@code divergenceMillis}. */
+    void reconcileShardsSince(int firstShard, int secondShard, long divergenceMillis) {
+        reconcileShards(
+                firstShard, secondShard, (reconciler, peer) -> reconciler.selectStartMillis(peer, divergenceMillis));
+    }
+
+    private void reconcileShards(
+            int firstShard, int secondShard, ToLongBiFunction<ChannelReconciler, Integer> startSelector) {
         for (int shard : new int[] {firstShard, secondShard}) {
             int peer = firstShard + secondShard - shard;
             TestReplica owner = owners.get(shard);
             owner.outbox.removeIf(message -> message.destination() == peer);
-            applyFindings(shard, peer, firstMillis);
+            applyFindings(shard, peer, startSelector.applyAsLong(owner.machine.getChannelReconciler(), peer));
             applyEntry(shard, replica -> replica.machine.getChannelReconciler().applyChannelReset(peer));
             setKnownGeneration(shard, peer, owners.get(peer).generations[peer]);
         }
@@ -320,7 +345,12 @@ final class TestCluster {
     }
 
     /** Returns the response that the client gets, which may need further commits. */
-    CompletableFuture<Response> startRequest(Principal principal, Request request) {
+    CompletableFuture<Response> startRequest(Principal principal, Request original) {
+        Request request = attestsPayees
+                        && original instanceof CreateTransfer transfer
+                        && !transfer.attestation().isPresent()
+                ? transfer.withAttestation((Response.Attestation) submitRequest(new FindPayee(transfer.payee())))
+                : original;
         int shard = request.getShard(SHARDING);
         TestReplica owner = owners.get(shard);
         if (!request.getWorkClass().isWrite()) {

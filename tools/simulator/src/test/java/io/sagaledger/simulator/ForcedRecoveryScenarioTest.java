@@ -32,6 +32,7 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
@@ -51,12 +52,19 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
+@ParameterizedClass(name = "attested={0}")
+@ValueSource(booleans = {false, true})
 class ForcedRecoveryScenarioTest {
+    @Parameter
+    boolean attested;
+
     private final Scenario scenario = new Scenario(3, Scenario.TWO_NODES_PER_SITE);
     private final long rolledBack = scenario.createAccount(0);
     private final long intact = scenario.createAccount(5);
@@ -69,7 +77,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void listsCreditWhoseDebitWasLostUntilTheClientRetries() {
-        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 30);
+        CreateTransfer request = createTransfer(rolledBack, intact, 30);
         Runnable reconnect = isolateSurvivors();
         Response.Transfer lost = scenario.executeTransfer("s1n2", request);
         forceRecovery(reconnect);
@@ -90,7 +98,7 @@ class ForcedRecoveryScenarioTest {
     void listsLostCreditWhosePayeeWasLostToo() {
         Runnable reconnect = isolateSurvivors();
         long lostPayee = scenario.createAccount(0);
-        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, lostPayee, 30));
+        Response.Transfer lost = scenario.executeTransfer("s1n2", createTransfer(intact, lostPayee, 30));
         forceRecovery(reconnect);
         new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s3n2"));
 
@@ -132,7 +140,7 @@ class ForcedRecoveryScenarioTest {
     @Test
     void reconcilesThroughAFollowerWhenTheOwnerCannotReachThePeerShard() {
         Runnable reconnect = isolateSurvivors();
-        scenario.executeTransfer("s1n2", scenario.createTransfer(rolledBack, intact, 30));
+        scenario.executeTransfer("s1n2", createTransfer(rolledBack, intact, 30));
         forceRecovery(reconnect);
         SimulatedCluster cluster = scenario.cluster;
         scenario.runUntil(
@@ -145,7 +153,7 @@ class ForcedRecoveryScenarioTest {
                         SimulatedCluster.getIds(scenario.getNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2"))));
 
         assertThat(readLosses().missingAmounts()).isEqualTo(Map.of("EUR", -30L));
-        scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 7));
+        scenario.executeTransfer("s3n2", createTransfer(rolledBack, intact, 7));
         assertBalanceChanges(-7, 37);
         assertThat(cluster.getLastLeader(0)).isSameAs(owner);
     }
@@ -153,10 +161,10 @@ class ForcedRecoveryScenarioTest {
     @Test
     void repeatsLostCredit() {
         Runnable reconnect = isolateSurvivors();
-        scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
+        scenario.executeTransfer("s1n2", createTransfer(intact, rolledBack, 30));
         forceRecovery(reconnect);
 
-        scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 7));
+        scenario.executeTransfer("s3n2", createTransfer(intact, rolledBack, 7));
         assertBalanceChanges(37, -37);
         assertThat(readLosses().count()).isZero();
     }
@@ -164,7 +172,7 @@ class ForcedRecoveryScenarioTest {
     @Test
     void refusesTheTotalOfRefundsForAnOriginalThatWasReadBeforeTheRecovery() {
         Runnable reconnect = isolateSurvivors();
-        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
+        Response.Transfer lost = scenario.executeTransfer("s1n2", createTransfer(intact, rolledBack, 30));
         GetRefundTotal outdatedRead = prepareRefund(lost);
         forceRecovery(reconnect);
         readLosses();
@@ -183,7 +191,7 @@ class ForcedRecoveryScenarioTest {
         Runnable reconnect = scenario.isolateNodes("s3n1", "s4n1");
         scenario.awaitResponse(attempt);
         // Its request acknowledges the first reply, which the payee's shard then trims.
-        scenario.executeTransfer("s1n2", scenario.createTransfer(rolledBack, intact, 5));
+        scenario.executeTransfer("s1n2", createTransfer(rolledBack, intact, 5));
         forceRecovery(reconnect);
 
         assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(5L);
@@ -196,8 +204,8 @@ class ForcedRecoveryScenarioTest {
         scenario.runFor(SECOND);
         Runnable reconnect = scenario.isolateNodes("s1n1", "s2n1");
         LongStream.of(1, 2, 4)
-                .forEach(amount -> scenario.submitRequest("s1n1", scenario.createTransfer(rolledBack, intact, amount)));
-        scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 100));
+                .forEach(amount -> scenario.submitRequest("s1n1", createTransfer(rolledBack, intact, amount)));
+        scenario.executeTransfer("s3n2", createTransfer(rolledBack, intact, 100));
         scenario.forceRecoveryWithout(reconnect, "s3n1", "s4n1");
 
         assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(100L);
@@ -207,7 +215,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void completesOverdueHoldWhoseAcceptanceWasLost() {
-        CreateTransfer request = scenario.createHold(rolledBack, intact, 400, 5_000);
+        CreateTransfer request = attestPayee(scenario.createHold(rolledBack, intact, 400, 5_000));
         Response.Transfer hold = scenario.executeTransfer("s1n2", request);
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", new AcceptHold(hold.id(), 300));
@@ -221,8 +229,8 @@ class ForcedRecoveryScenarioTest {
     @Test
     void finishesSagasThatWaitedForTheLostShard() {
         Runnable reconnect = isolateSurvivors();
-        scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 1));
-        CreateTransfer request = scenario.createTransfer(intact, rolledBack, 30);
+        scenario.executeTransfer("s1n2", createTransfer(intact, rolledBack, 1));
+        CreateTransfer request = createTransfer(intact, rolledBack, 30);
         SweepFees sweep = new SweepFees(intact, "sweep", "EUR");
         List<Operation> attempts =
                 List.of(scenario.submitRequest("s1n2", request), scenario.submitRequest("s1n2", sweep));
@@ -240,7 +248,7 @@ class ForcedRecoveryScenarioTest {
         long payer = sweepIsLost ? intact : rolledBack;
         long collector = sweepIsLost ? rolledBack : intact;
         scenario.executeRequest("s1n2", new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
-        scenario.executeTransfer("s1n2", scenario.createTransfer(payer, collector, 30));
+        scenario.executeTransfer("s1n2", createTransfer(payer, collector, 30));
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", new SweepFees(collector, "first", "EUR"));
         forceRecovery(reconnect);
@@ -264,7 +272,7 @@ class ForcedRecoveryScenarioTest {
                         .fees())
                 .containsOnlyKeys("EUR", "USD");
 
-        assertThat(scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 30))
+        assertThat(scenario.executeTransfer("s3n2", createTransfer(rolledBack, intact, 30))
                         .fee())
                 .isEqualTo(2);
     }
@@ -298,12 +306,14 @@ class ForcedRecoveryScenarioTest {
     @Test
     void reconcilesMoreCreditsThanOneWindowHolds() {
         long secondPayer = scenario.createAccount(0);
+        Response.Attestation attestation = createTransfer(rolledBack, intact, 1).attestation();
         Runnable reconnect = isolateSurvivors();
         for (int round = 0; round < 12; round++) {
             long payer = round % 2 == 0 ? rolledBack : secondPayer;
             scenario.client.executeAll(
                     scenario.getNode("s1n1"),
-                    Stream.generate(() -> scenario.createTransfer(payer, intact, 1))
+                    Stream.generate(() ->
+                                    scenario.createTransfer(payer, intact, 1).withAttestation(attestation))
                             .limit(1_000)
                             .toList(),
                     Response.Transfer.class);
@@ -319,6 +329,17 @@ class ForcedRecoveryScenarioTest {
         var original =
                 (Response.RefundOriginal) scenario.executeRequest("s3n2", new GetRefundOriginal(transfer.id(), true));
         return GetRefundTotal.of(transfer, original.payeeGeneration());
+    }
+
+    private CreateTransfer createTransfer(long payer, long payee, long amount) {
+        return attestPayee(scenario.createTransfer(payer, payee, amount));
+    }
+
+    private CreateTransfer attestPayee(CreateTransfer request) {
+        return attested
+                ? request.withAttestation(
+                        (Response.Attestation) scenario.executeRequest("s3n2", new FindPayee(request.payee())))
+                : request;
     }
 
     private Runnable isolateSurvivors() {
@@ -388,7 +409,8 @@ class ForcedRecoveryScenarioTest {
     @ValueSource(booleans = {false, true})
     void delaysDecisionOnAHoldWhoseAcceptanceWasLost(boolean releasesAllHolds) {
         scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.ofAbsent(), "secret"));
-        CreateTransfer request = scenario.createHold(scenario.createAccount(0, "bank"), intact, 400, 600_000);
+        CreateTransfer request =
+                attestPayee(scenario.createHold(scenario.createAccount(0, "bank"), intact, 400, 600_000));
         Response.Transfer hold = scenario.executeTransfer("s1n2", request);
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", new AcceptHold(hold.id(), 300));
@@ -404,7 +426,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void declinesNoRetryOfAMissingDebitBeforeTheReconciliation() {
-        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 2 * Scenario.OPENING_BALANCE);
+        CreateTransfer request = createTransfer(rolledBack, intact, 2 * Scenario.OPENING_BALANCE);
         var deposit = new Deposit(rolledBack, "deposit", Scenario.OPENING_BALANCE);
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", deposit);
@@ -438,7 +460,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void refusesOtherRefundsUntilTheRefundThatLostItsDebitIsRetried() {
-        Response.Transfer original = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 500));
+        Response.Transfer original = scenario.executeTransfer("s1n2", createTransfer(intact, rolledBack, 500));
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", createRefund("s1n2", original, "lost", 400));
         forceRecovery(reconnect);
@@ -446,7 +468,7 @@ class ForcedRecoveryScenarioTest {
 
         assertThat(scenario.awaitError(scenario.submitRequest("s3n2", createRefund("s3n2", original, "other", 400))))
                 .isEqualTo(ErrorCode.INVALID_STATE);
-        Response.Transfer later = scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 600));
+        Response.Transfer later = scenario.executeTransfer("s3n2", createTransfer(intact, rolledBack, 600));
         scenario.executeTransfer("s3n2", createRefund("s3n2", later, "later", 600));
 
         scenario.executeTransfer("s3n2", createRefund("s3n2", original, "lost", 400));
@@ -459,7 +481,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void delaysRefundUntilItsShardHasReconciledWithThePayees() {
-        Response.Transfer original = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 500));
+        Response.Transfer original = scenario.executeTransfer("s1n2", createTransfer(intact, rolledBack, 500));
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", createRefund("s1n2", original, "lost", 500));
         Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
@@ -500,7 +522,7 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void answersTheRetryOfACompletedTransferWhileThePayeesShardIsUnreachable() {
-        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 30);
+        CreateTransfer request = createTransfer(rolledBack, intact, 30);
         Response.Transfer original = scenario.executeTransfer("s1n2", request);
         recoverWithoutIntactShards(isolateSurvivors());
 
@@ -541,7 +563,8 @@ class ForcedRecoveryScenarioTest {
 
     @Test
     void reportsTheDeadlineOfAHoldThatWaitsForAnUnreachableShard() {
-        Response.Transfer hold = scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 5_000));
+        Response.Transfer hold =
+                scenario.executeTransfer("s1n2", attestPayee(scenario.createHold(rolledBack, intact, 400, 5_000)));
         recoverWithoutIntactShards(isolateSurvivors());
 
         scenario.runFor(30 * SECOND);
@@ -552,7 +575,7 @@ class ForcedRecoveryScenarioTest {
     }
 
     private void createHoldToIntactShard() {
-        scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 5_000));
+        scenario.executeTransfer("s1n2", attestPayee(scenario.createHold(rolledBack, intact, 400, 5_000)));
         assertThat(scenario.getBalance("s3n1", rolledBack)).isLessThan(Scenario.OPENING_BALANCE);
     }
 
@@ -605,8 +628,8 @@ class ForcedRecoveryScenarioTest {
     private CreateTransfer startApprovingTransfer() {
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
         scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.of(ApprovalEndpoint.URL), "secret"));
-        CreateTransfer request = new CreateTransfer(
-                scenario.createAccount(0, "bank"), "approving", intact, 30, 7_000, null, false, true);
+        CreateTransfer request = attestPayee(new CreateTransfer(
+                scenario.createAccount(0, "bank"), "approving", intact, 30, 7_000, null, false, true));
         scenario.submitRequest("s1n1", request);
         return request;
     }

@@ -16,7 +16,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The credits between two shards in a window of time, as the history of one of them records them. Both record the same time for a credit.
+ * The credits between two shards in a window of time, as the history of one of them records them. Both record the same time for a credit:
+ * that of the payer's shard for an irrevocable one, and otherwise that of the payee's shard.
  * The window ends early if it would have too many. Used by one task, off the apply thread.
  */
 public final class CreditWindow {
@@ -43,10 +44,11 @@ public final class CreditWindow {
         this.endMillis = endMillis;
     }
 
-    /** Reads the credit entries of transfers from {@code payerShard}. */
-    public static CreditWindow readReceivedCredits(HistoryReader history, int payerShard, long startMillis) {
+    /** Reads the credit entries of transfers from {@code payerShard}. One can be applied long after its time, so this reads to the end, from this shard's time {@code scanMillis}. */
+    public static CreditWindow readReceivedCredits(
+            HistoryReader history, int payerShard, long startMillis, long scanMillis) {
         var window = new CreditWindow(startMillis, ChannelReconciler.END_OF_TIME);
-        history.visitRecords(TimeSearch.findOffsetBefore(history, startMillis), (_, stored) -> {
+        history.visitRecords(TimeSearch.findOffsetBefore(history, scanMillis), (_, stored) -> {
             EntryRecord record = EntryRecord.readUnlessSettle(stored);
             if (record == null) {
                 return true;
@@ -59,10 +61,10 @@ public final class CreditWindow {
                         record.account(),
                         null,
                         entry.amount(),
-                        entry.timeMillis(),
+                        EntryRecord.getSourceMillis(stored),
                         EntryRecord.getGroupNumber(stored)));
             }
-            return entry.timeMillis() < window.endMillis;
+            return true;
         });
         return window;
     }

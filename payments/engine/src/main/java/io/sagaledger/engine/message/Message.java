@@ -21,6 +21,9 @@ public sealed interface Message extends MachineMessage {
     /** The messages of {@link GroupMessage}. */
     non-sealed interface ForGroup extends Message {}
 
+    /** Follows a channel reset if the sender knows of missing credits, the earliest of which has the time {@code firstMillis}. */
+    record MissingCredits(long firstMillis) implements Message {}
+
     /** Asks the payee's shard to execute again a {@code credit} that it has lost. */
     record RepeatCredit(Losses.Transfer credit) implements Message, IrrevocableMessage {
         @Override

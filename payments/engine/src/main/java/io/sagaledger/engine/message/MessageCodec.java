@@ -48,6 +48,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int BARRIER_REPLY = 62;
     private static final int REFUSED_CREDIT = 63;
     private static final int WINDOW_PROGRESS = 100;
+    private static final int MISSING_CREDITS = 64;
 
     private MessageCodec() {}
 
@@ -79,6 +80,10 @@ public final class MessageCodec implements RecordFormat<Message> {
                 writer.writeByte(BARRIER_REPLY);
                 writer.writeVarLong(answeredNumber);
                 writer.writeVarLong(senderNumber);
+            }
+            case Message.MissingCredits(long firstMillis) -> {
+                writer.writeByte(MISSING_CREDITS);
+                writer.writeVarLong(firstMillis);
             }
             case Message.RepeatResult(TransferId id, long creditMillis) -> {
                 writer.writeByte(REPEAT_RESULT);
@@ -213,6 +218,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case REFUSED_CREDIT -> new Message.RefusedCredit(Losses.Transfer.readFrom(reader));
             case BARRIER -> new Message.Barrier(reader.readVarLong(), reader.readLong());
             case BARRIER_REPLY -> new Message.BarrierReply(reader.readVarLong(), reader.readVarLong());
+            case MISSING_CREDITS -> new Message.MissingCredits(reader.readVarLong());
             case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());
             case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader), 1);
             case QUOTA_REQUEST_WITH_COUNT -> new Message.QuotaRequest(QuotaId.readFrom(reader), reader.readVarInt());

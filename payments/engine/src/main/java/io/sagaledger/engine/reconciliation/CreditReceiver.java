@@ -6,14 +6,16 @@ import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.ledger.Account;
-import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 
 /** Applies irrevocable credits on the payee's shard. Only a forced recovery can leave one without its attested account, and it is then a loss. */
 public record CreditReceiver(MachineState state, HistoryAppender history) {
     public void applyCredit(int sourceShard, Credit credit) {
+        TransferId id = credit.getId(sourceShard);
+        state.watermarks.recordReceivedCredit(sourceShard, id.sequence(), credit.getSettlementMillis());
         Account payee = state.ledger.findAccount(credit.getPayee());
         if (payee == null
                 || payee.getParticipantId() != credit.getPayeeParticipantId()
@@ -23,11 +25,12 @@ public record CreditReceiver(MachineState state, HistoryAppender history) {
             return;
         }
         payee.creditFunds(credit.getAmount());
-        history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.getAmount(), credit.getId(sourceShard));
+        history.appendCredit(payee, credit.getAmount(), id, credit.getSettlementMillis());
     }
 
     /** The payer's shard keeps the losses of its transfers. */
     private void refuseCredit(int sourceShard, Credit credit) {
+        state.watermarks.recordRepair(credit.getSettlementMillis());
         state.context.sendMessage(
                 sourceShard,
                 new Message.RefusedCredit(new Losses.Transfer(

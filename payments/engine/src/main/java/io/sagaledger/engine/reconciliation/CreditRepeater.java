@@ -13,6 +13,18 @@ import io.sagaledger.model.Losses;
 public record CreditRepeater(MachineState state, HistoryAppender history) {
     /** Runs on the payer's shard when its channels with {@code peerShard} are reset, which discards the unanswered requests. */
     void sendRequests(int peerShard) {
+        if (state.context.getRules().sendsIrrevocableCredits()) {
+            // This shard can lose these findings, and the peer then lets the next reconciliation start early enough.
+            state
+                    .losses
+                    .listByPeer(
+                            peerShard,
+                            loss -> loss.isListed() && !loss.transfer().debitMissing())
+                    .stream()
+                    .mapToLong(loss -> loss.transfer().timeMillis())
+                    .min()
+                    .ifPresent(millis -> state.context.sendMessage(peerShard, new Message.MissingCredits(millis)));
+        }
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
             state.losses.putLoss(loss.withState(Loss.State.OPEN, 0));
         }

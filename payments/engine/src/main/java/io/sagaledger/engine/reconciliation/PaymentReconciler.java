@@ -11,6 +11,7 @@ import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
+import io.sagaledger.engine.table.CreditWatermarks;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.engine.window.WindowCloser;
@@ -42,9 +43,6 @@ import java.util.stream.Stream;
  * that saga. Every other credit that only one of the two knows is recorded as a {@link Loss}.
  */
 public final class PaymentReconciler implements ChannelReconciler {
-    /** Exceeds the time from a generation to the repetition of its lost credits, unless their payer's shard is down for as long. */
-    private static final long MAX_REPEAT_DELAY_MILLIS = 43_200_000;
-
     private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
@@ -94,6 +92,12 @@ public final class PaymentReconciler implements ChannelReconciler {
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
             startMillis = Math.min(startMillis, loss.transfer().timeMillis());
         }
+        // This shard may have lost the finding that a further recovery of the peer has removed such a credit.
+        long recentMillis = divergenceMillis - CreditWatermarks.MAX_REPEAT_DELAY_MILLIS;
+        for (Loss loss : state.losses.listByPeer(
+                peerShard, known -> getUnmatchedCreditMillis(known) >= Math.max(0, recentMillis))) {
+            startMillis = limitToRetainedHistory(startMillis, getUnmatchedCreditMillis(loss));
+        }
         startMillis = Math.max(0, startMillis - CreditWindow.TIME_MARGIN_MILLIS);
         // The complement tells the peer that this time may be ahead of its own. Later windows start at the peer's
         // times.
@@ -102,7 +106,7 @@ public final class PaymentReconciler implements ChannelReconciler {
 
     @Override
     public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long requestedMillis) {
-        long startMillis = requestedMillis < 0 ? state.peerLead.toEarliestOwnMillis(~requestedMillis) : requestedMillis;
+        long startMillis = requestedMillis < 0 ? selectFirstWindowMillis(~requestedMillis) : requestedMillis;
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
             return _ -> new PeerReport(
@@ -118,8 +122,10 @@ public final class PaymentReconciler implements ChannelReconciler {
         }
         Function<GroupWindow, GroupCommits> groupCommits = groups.describeCommits(peerShard);
         List<SequenceRange> lostSequences = state.losses.listLostSequences();
+        CreditWatermarks.Watermark lastCredit = state.watermarks.getLastReceived(peerShard);
+        long scanMillis = findScanMillis(startMillis);
         return history -> {
-            CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis);
+            CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis, scanMillis);
             var groupWindow =
                     new GroupWindow(history, context.getShard(), peerShard, startMillis, window.getEndMillis());
             return () -> new PeerReport(
@@ -134,14 +140,37 @@ public final class PaymentReconciler implements ChannelReconciler {
                             lostSequences,
                             List.of(),
                             window.getGroupNumbersByCreditId())
-                    .toBytes();
+                    .toDescription(lastCredit);
         };
+    }
+
+    /** A peer that has lost its entries since {@code peerMillis} has also lost what it found after this shard's later recoveries. */
+    private long selectFirstWindowMillis(long peerMillis) {
+        long startMillis = state.peerLead.toEarliestOwnMillis(peerMillis);
+        return limitToRetainedHistory(
+                startMillis,
+                state.watermarks.includeRecentRepairs(
+                        startMillis, state.losses.findEarliestMillis(startMillis, startMillis)));
+    }
+
+    /** Moves {@code startMillis} back to {@code earlierMillis}, but not into deleted history, where every credit would seem to be missing. */
+    private long limitToRetainedHistory(long startMillis, long earlierMillis) {
+        long retainedMillis =
+                state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()) + CreditWindow.TIME_MARGIN_MILLIS;
+        return Math.min(startMillis, Math.max(earlierMillis, retainedMillis));
+    }
+
+    /** Returns this shard's earliest time of a record that can belong to a window from {@code startMillis}, which may be the peer's time. */
+    private long findScanMillis(long startMillis) {
+        return state.peerLead.toEarliestOwnMillis(startMillis) - CreditWindow.TIME_MARGIN_MILLIS;
     }
 
     /** The state value is the earliest time of the credit's transfer, which can precede a recent gap if the credit was repeated. */
     private Loss describeCredit(CreditWindow.Credit credit) {
-        long minTransferMillis =
-                state.losses.findEarliestMillis(credit.timeMillis() - MAX_REPEAT_DELAY_MILLIS, credit.timeMillis());
+        long minTransferMillis = state.watermarks.includeRecentRepairs(
+                credit.timeMillis(),
+                state.losses.findEarliestMillis(
+                        credit.timeMillis() - CreditWatermarks.MAX_REPEAT_DELAY_MILLIS, credit.timeMillis()));
         Account payee = state.ledger.getAccount(credit.payee());
         return new Loss(
                 new Losses.Transfer(
@@ -164,12 +193,25 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (involvesControlShard(peerShard)) {
             return _ -> new Comparison(description, END_OF_TIME);
         }
-        long startMillis = PeerReport.readStartMillis(description);
-        long scanMillis = state.peerLead.toEarliestOwnMillis(startMillis) - CreditWindow.TIME_MARGIN_MILLIS;
+        var reader = new ByteReader(description);
+        var lastCredit = CreditWatermarks.Watermark.readFrom(reader);
+        long startMillis = reader.duplicate().readVarLong();
+        long missingMillis =
+                limitToRetainedHistory(startMillis, state.watermarks.findFirstMissingMillis(peerShard, lastCredit));
+        if (requestedMillis < 0 && missingMillis < startMillis) {
+            // The first window starts too late, so it is replaced with an empty one that ends where the next must
+            // start.
+            return _ -> new Comparison(
+                    PeerReport.readFrom(reader.duplicate(), LevelRules.LEVEL_3)
+                            .toEmptyWindow()
+                            .toBytes(),
+                    missingMillis);
+        }
+        long scanMillis = findScanMillis(startMillis);
         BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter(scanMillis);
         List<MissingLegWindow.Leg> legsOfOpenGroups = new MissingLegs(state).listCompletedLegs();
         return history -> {
-            PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
+            PeerReport report = PeerReport.readFrom(reader.duplicate(), LevelRules.LEVEL_3);
             Predicate<TransferId> isLost = id -> id.shard() == peerShard && report.isLostSequence(id.sequence());
             var missingLegs = new MissingLegWindow(isLost, startMillis, report.endMillis());
             if (!report.lostSequences().isEmpty()) {
@@ -220,6 +262,10 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (context.getRules().repairsLosses()) {
             recordVanishedCredits(peerShard, report);
             report.credits().forEach(this::recordFinding);
+            report.credits().stream()
+                    .map(Loss::transfer)
+                    .filter(Losses.Transfer::debitMissing)
+                    .forEach(credit -> state.watermarks.recordForgottenCredit(peerShard, credit.timeMillis()));
             groups.applyFindings(report.groupCommits());
             report.missingLegIds().forEach(id -> new MissingLegs(state).putRecord(id, 0));
         } else {

@@ -3,6 +3,7 @@ package io.sagaledger.engine.reconciliation;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.LevelRules;
+import io.sagaledger.engine.table.CreditWatermarks;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.model.Settings;
@@ -52,16 +53,30 @@ record PeerReport(
         return groupNumbers;
     }
 
-    static long readStartMillis(byte[] report) {
-        return new ByteReader(report).readVarLong();
+    /** Keeps only what does not depend on the window. */
+    PeerReport toEmptyWindow() {
+        return new PeerReport(0, 0, List.of(), sentFees, null, GroupCommits.NONE, List.of(), List.of(), Map.of());
     }
 
     boolean isLostSequence(long sequence) {
         return lostSequences.stream().anyMatch(range -> range.containsSequence(sequence));
     }
 
+    /** Returns the description for an account shard, which starts with the last irrevocable credit from that shard. */
+    byte[] toDescription(CreditWatermarks.Watermark lastCredit) {
+        ByteWriter writer = new ByteWriter();
+        lastCredit.writeTo(writer);
+        writeTo(writer);
+        return writer.toByteArray();
+    }
+
     byte[] toBytes() {
         ByteWriter writer = new ByteWriter();
+        writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    private void writeTo(ByteWriter writer) {
         writer.writeVarLong(startMillis);
         writer.writeVarLong(endMillis);
         writer.writeList(credits, Loss::writeTo);
@@ -79,6 +94,5 @@ record PeerReport(
                 target.writeVarLong(entry.getValue());
             });
         }
-        return writer.toByteArray();
     }
 }

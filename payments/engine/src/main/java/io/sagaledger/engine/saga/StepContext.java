@@ -7,6 +7,7 @@ import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.CreditBarriers;
+import io.sagaledger.engine.table.CreditWatermarks;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.engine.table.OutcomeNotices;
@@ -29,6 +30,7 @@ public record StepContext(
         LegTracker legs,
         LossTable losses,
         CreditBarriers barriers,
+        CreditWatermarks watermarks,
         CollectedFees collectedFees,
         FeeFlows sentFees,
         FeeFlows receivedFees) {

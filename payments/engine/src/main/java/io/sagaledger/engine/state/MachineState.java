@@ -30,6 +30,7 @@ import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.BookingReceipts;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.CreditBarriers;
+import io.sagaledger.engine.table.CreditWatermarks;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.Loss;
@@ -80,6 +81,7 @@ public final class MachineState {
     public final LossTable losses;
     public final PeerLead peerLead;
     public final CreditBarriers barriers;
+    public final CreditWatermarks watermarks;
     public final AwaitedPeers awaitedPeers;
     public final GroupTable groups;
     public final GroupOutbox groupOutbox;
@@ -132,6 +134,7 @@ public final class MachineState {
         peerLead = new PeerLead(context);
         barriers = new CreditBarriers(context, sagas::getLastSequence);
         windowRegistry = new WindowRegistry(context);
+        watermarks = new CreditWatermarks(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
@@ -158,6 +161,7 @@ public final class MachineState {
                         legs,
                         losses,
                         barriers,
+                        watermarks,
                         collectedFees,
                         sentFees,
                         receivedFees));
@@ -290,6 +294,7 @@ public final class MachineState {
         }
         awaitedPeers.writeTo(writer);
         barriers.writeTo(writer);
+        watermarks.writeTo(writer);
         if (context.getRules().measuresPeerLead()) {
             peerLead.writeTo(writer);
         }
@@ -356,6 +361,7 @@ public final class MachineState {
             }
             state.awaitedPeers.restore(reader);
             state.barriers.restore(reader);
+            state.watermarks.restore(reader);
             if (state.context.getRules().measuresPeerLead()) {
                 state.peerLead.restore(reader);
             }

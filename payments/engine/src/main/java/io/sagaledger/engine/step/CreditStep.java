@@ -64,8 +64,10 @@ public final class CreditStep implements RemoteAction {
             return StepResult.Progress.WAITING;
         }
         MachineContext machine = context.machine();
+        int payeeShard = machine.getSharding().getShard(saga.getPayee());
+        context.watermarks().recordSentCredit(payeeShard, saga.getSequence());
         machine.sendMessage(
-                machine.getSharding().getShard(saga.getPayee()),
+                payeeShard,
                 machine.startCredit(saga.getSequence(), saga.getKeyHash())
                         .setParties(saga.getPayer(), saga.getPayee(), saga.getPayeeParticipantId())
                         .setAmount(saga.getCurrencyNumber(), saga.getCapturedAmount()));

@@ -105,17 +105,25 @@ public final class LossTable {
         newAccounts.recordCreation(account);
     }
 
-    /** Returns whether {@code account} is known to be the one that had its id when a lost entry credited it at {@code creditMillis}. */
+    /** Returns whether {@code account} is known to be the one that had its id at {@code creditMillis}, the time of a lost credit. */
     public boolean isOriginalAccount(long account, int accountIndex, long creditMillis) {
+        Predicate<Losses.Gap> precedesGap = gap -> {
+            Integer accountCount = accountCountsByGapStart.get(gap.startMillis());
+            return accountCount != null
+                    ? accountIndex < accountCount
+                    : newAccounts.existedBefore(account, gap.startMillis());
+        };
+        if (context.getRules().sendsIrrevocableCredits()) {
+            // A channel reset also loses the credits in transit, whose times can be outside every gap.
+            return gaps.stream()
+                    .filter(gap -> gap.endMillis() > creditMillis)
+                    .limit(1)
+                    .allMatch(precedesGap);
+        }
         return gaps.reversed().stream()
                 .filter(gap -> gap.startMillis() <= creditMillis)
                 .limit(1)
-                .anyMatch(gap -> {
-                    Integer accountCount = accountCountsByGapStart.get(gap.startMillis());
-                    return accountCount != null
-                            ? accountIndex < accountCount
-                            : newAccounts.existedBefore(account, gap.startMillis());
-                });
+                .anyMatch(precedesGap);
     }
 
     /** This is the only check that a payment makes on a shard that has lost nothing. */
