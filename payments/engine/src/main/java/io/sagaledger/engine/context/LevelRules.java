@@ -149,6 +149,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a settle entry also stands for the hold entry of a transfer that is held and settled by one command. */
+    public boolean impliesHoldEntries() {
+        return isAtLeast(LEVEL_5);
+    }
+
     /** Returns whether the history has a sparse index of each account's entries. */
     public boolean indexesEntries() {
         return isAtLeast(LEVEL_3);

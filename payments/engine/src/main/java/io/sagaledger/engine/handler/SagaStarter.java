@@ -332,8 +332,7 @@ final class SagaStarter {
     }
 
     private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
-        saga.setPayer(payer.getId());
-        saga.setPayerParticipantId(payer.getParticipantId());
+        saga.setPayerAccount(payer);
         setPaymentTerms(saga, payer.getCurrency(), payee, state.context.getTimeMillis() + timeoutMillis);
     }
 

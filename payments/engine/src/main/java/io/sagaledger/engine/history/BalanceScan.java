@@ -75,7 +75,7 @@ public final class BalanceScan {
     private AccountEntry findFirstLaterEntry(long lastEntryOffset) {
         EntryRecord record = seek.findLaterEntry(readEntry(lastEntryOffset));
         while (record.previousOffset() >= firstLaterOffset) {
-            record = readEntry(record.previousOffset());
+            record = record.impliedHold() != null ? record.impliedHold() : readEntry(record.previousOffset());
         }
         return record.entry();
     }

@@ -63,7 +63,7 @@ public record EntryQuery(int shard, KeyHasher hasher, ListEntries request, long 
                 entries.add(record.entry());
             }
             offset = record.previousOffset();
-            record = readEntry(history, offset);
+            record = record.readPrevious(history, shard);
         }
         return new Response.EntryPage(
                 entries, 0, record == null && offset != 0 && !TimeSearch.isRetainedFrom(history, fromMillis));

@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A settle entry omits its account, transfer id, time and window, and points to the record of its transfer, which has them.
  *
  * @param previousOffset 0 in the account's first entry
+ * @param impliedHold the entry at {@code previousOffset}, if this entry's row stands for it too
  */
-public record EntryRecord(long account, long previousOffset, AccountEntry entry) {
+public record EntryRecord(
+        long account,
+        long previousOffset,
+        AccountEntry entry,
+        @Nullable EntryRecord impliedHold) {
 
     static TransferId getTransferId(long[] row) {
         return new TransferId((int) row[EntryRow.ID_SHARD], row[EntryRow.ID_SEQUENCE], row[EntryRow.ID_KEY_HASH]);
@@ -52,10 +57,36 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
         HistoryRecord record = history.readRecord(offset);
+        if (record != null && TransferRecords.isTransfer(record)) {
+            return readImpliedHold(history, shard, offset);
+        }
         if (record != null && !isEntry(record)) {
             throw new MalformedDataException("the record at offset=%d is no entry".formatted(offset));
         }
         return record == null ? null : decodeEntry(record, shard, offset, history::readRecord);
+    }
+
+    /** Returns the account's previous entry, or null if there is none or retention dropped it. */
+    @Nullable
+    EntryRecord readPrevious(HistoryReader history, int shard) {
+        return impliedHold != null || previousOffset == 0 ? impliedHold : readFrom(history, shard, previousOffset);
+    }
+
+    private static @Nullable EntryRecord readImpliedHold(HistoryReader history, int shard, long transferOffset) {
+        long[] settleOffset = {0};
+        history.visitRecords(transferOffset + 1, (offset, record) -> {
+            settleOffset[0] = hasImpliedHold(record) ? offset : 0;
+            return false;
+        });
+        if (settleOffset[0] == 0) {
+            throw new MalformedDataException("the transfer at offset=%d implies no entry".formatted(transferOffset));
+        }
+        EntryRecord settle = readFrom(history, shard, settleOffset[0]);
+        return settle == null ? null : settle.impliedHold();
+    }
+
+    static boolean hasImpliedHold(HistoryRecord record) {
+        return record.rowType() == EntryRow.HOLD_AND_SETTLE_ROW_TYPE;
     }
 
     /** Does not advance the content of {@code record}. */
@@ -104,10 +135,25 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
                 row[EntryRow.HELD],
                 origin.timeMillis(),
                 origin.window());
+        long previousOffset = row[EntryRow.PREVIOUS_DISTANCE] == 0 ? 0 : offset - row[EntryRow.PREVIOUS_DISTANCE];
+        AccountEntry detailed = origin.terms() == null ? entry : origin.terms().addDetails(origin.account(), entry);
+        if (!hasImpliedHold(record)) {
+            return new EntryRecord(origin.account(), previousOffset, detailed, null);
+        }
+        var hold = new AccountEntry(
+                entry.sequence() - 1,
+                origin.id(),
+                AccountEntry.Type.HOLD,
+                entry.amount(),
+                entry.balance(),
+                entry.held() + entry.amount(),
+                origin.timeMillis(),
+                origin.window());
         return new EntryRecord(
                 origin.account(),
-                row[EntryRow.PREVIOUS_DISTANCE] == 0 ? 0 : offset - row[EntryRow.PREVIOUS_DISTANCE],
-                origin.terms() == null ? entry : origin.terms().addDetails(origin.account(), entry));
+                offset - row[EntryRow.TRANSFER_DISTANCE],
+                detailed,
+                new EntryRecord(origin.account(), previousOffset, hold, null));
     }
 
     private static @Nullable Origin readTransferOrigin(@Nullable HistoryRecord record, int shard, long transferOffset) {

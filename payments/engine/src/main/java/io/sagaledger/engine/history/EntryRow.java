@@ -44,6 +44,12 @@ final class EntryRow {
 
     static final int MAX_WIDTH = LAYOUT.getColumnCount();
 
+    /**
+     * From level 5, a settle entry that also stands for the hold entry before it. Its previous distance skips that entry, whose offset is
+     * that of the transfer's record.
+     */
+    static final int HOLD_AND_SETTLE_ROW_TYPE = 32;
+
     private EntryRow() {}
 
     static int toRowType(AccountEntry.Type type) {
@@ -51,6 +57,8 @@ final class EntryRow {
     }
 
     static AccountEntry.Type fromRowType(int rowType) {
-        return AccountEntry.Type.CODES.get(rowType - 1);
+        return rowType == HOLD_AND_SETTLE_ROW_TYPE
+                ? AccountEntry.Type.SETTLE
+                : AccountEntry.Type.CODES.get(rowType - 1);
     }
 }

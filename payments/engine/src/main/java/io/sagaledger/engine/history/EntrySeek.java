@@ -26,9 +26,15 @@ record EntrySeek(HistoryReader history, KeyHasher hasher, int shard, long timeMi
     private @Nullable EntryRecord scanForEntry(long account) {
         long[] entryOffset = {0};
         int[] scannedCount = {0};
+        boolean[] paysLastTransfer = {false};
         history.visitRecords(TimeSearch.findFirstOffset(history, timeMillis), (offset, stored) -> {
             EntryRecord record = EntryRecord.readUnlessSettle(stored);
-            if (record != null && record.account() == account) {
+            if (TransferRecords.isTransfer(stored)) {
+                paysLastTransfer[0] =
+                        TransferRecords.readTransfer(shard, stored).getPayer() == account;
+            } else if (record == null
+                    ? paysLastTransfer[0] && EntryRecord.hasImpliedHold(stored)
+                    : record.account() == account) {
                 entryOffset[0] = offset;
             }
             return entryOffset[0] == 0 && ++scannedCount[0] < MAX_SCANNED_COUNT;

@@ -141,6 +141,7 @@ public final class ExportScan {
             long startOffset = nextOffset;
             nextOffset = endOffset;
             history.visitRecords(startOffset, (offset, record) -> {
+                addImpliedHold(offset, record);
                 boolean added = offset < endOffset && !isPageFull() && tryAddRecord(offset, record);
                 if (!added) {
                     nextOffset = offset;
@@ -169,6 +170,22 @@ public final class ExportScan {
                 || textBytes >= MAX_TEXT_BYTES;
     }
 
+    /** An implied hold has the offset of its transfer, so it belongs to the page that has read that transfer. */
+    private void addImpliedHold(long offset, HistoryRecord record) {
+        EntryRecord settle = !readsTransfers && EntryRecord.hasImpliedHold(record) ? decodeEntry(offset, record) : null;
+        if (settle != null) {
+            addEntry(settle.impliedHold());
+        }
+    }
+
+    private @Nullable EntryRecord decodeEntry(long offset, HistoryRecord record) {
+        return EntryRecord.decodeEntry(
+                record,
+                request.shard(),
+                offset,
+                transferOffset -> transferOffset == lastTransferOffset ? lastTransfer : null);
+    }
+
     /** Returns false for a settle entry whose transfer needs a read of its own. */
     private boolean tryAddRecord(long offset, HistoryRecord record) {
         if (TransferRecords.isTransfer(record)) {
@@ -181,11 +198,7 @@ public final class ExportScan {
         } else if (readsTransfers) {
             addEntry(EntryRecord.readUnlessSettle(record));
         } else if (EntryRecord.isEntry(record)) {
-            EntryRecord entry = EntryRecord.decodeEntry(
-                    record,
-                    request.shard(),
-                    offset,
-                    transferOffset -> transferOffset == lastTransferOffset ? lastTransfer : null);
+            EntryRecord entry = decodeEntry(offset, record);
             if (entry == null) {
                 return false;
             }

@@ -181,14 +181,22 @@ public final class HistoryAppender {
         finishEntry(account, AccountEntry.Type.SETTLE, amount, EntryRow.SETTLE_WIDTH);
     }
 
-    private void finishEntry(Account account, AccountEntry.Type type, long amount, int width) {
-        long offset = history.getNextOffset();
+    /** Like {@link #appendSettleEntry}, and also records the hold of {@code amount}, which has no entry yet. The transfer's record is the latest one. */
+    public void appendHoldAndSettleEntries(Account account, long amount, long transferOffset) {
         long previousOffset = account.getLastEntryOffset();
-        entryRow[EntryRow.PREVIOUS_DISTANCE] = previousOffset == 0 ? 0 : offset - previousOffset;
-        entryRow[EntryRow.SEQUENCE] = account.getSequence() + 1;
-        entryRow[EntryRow.AMOUNT] = amount;
-        entryRow[EntryRow.BALANCE] = account.getBalance();
-        entryRow[EntryRow.HELD] = account.getHeld();
+        account.linkEntry(transferOffset);
+        long holdSequence = account.getSequence();
+        entryRow[EntryRow.TRANSFER_DISTANCE] = history.getNextOffset() - transferOffset;
+        long offset = fillEntry(account, previousOffset, amount);
+        history.appendRow(EntryRow.HOLD_AND_SETTLE_ROW_TYPE, entryRow, EntryRow.SETTLE_WIDTH);
+        context.getStateHash().add(offset + EntryRow.HOLD_AND_SETTLE_ROW_TYPE, entryRow, EntryRow.SETTLE_WIDTH);
+        account.linkEntry(offset);
+        indexEntry(account, holdSequence, transferOffset);
+        indexEntry(account, account.getSequence(), offset);
+    }
+
+    private void finishEntry(Account account, AccountEntry.Type type, long amount, int width) {
+        long offset = fillEntry(account, account.getLastEntryOffset(), amount);
         if (context.getRules().storesHistoryRows()) {
             history.appendRow(EntryRow.toRowType(type), entryRow, width);
             context.getStateHash().add(offset + type.getCode(), entryRow, width);
@@ -198,11 +206,25 @@ public final class HistoryAppender {
             context.getStateHash().add(history.appendRecord(record), record);
         }
         account.linkEntry(offset);
-        if (account.getSequence() % EntryIndex.INTERVAL == 0
-                && context.getRules().indexesEntries()) {
+        indexEntry(account, account.getSequence(), offset);
+    }
+
+    /** Sets the columns that every entry has, and returns the offset that it will get. */
+    private long fillEntry(Account account, long previousOffset, long amount) {
+        long offset = history.getNextOffset();
+        entryRow[EntryRow.PREVIOUS_DISTANCE] = previousOffset == 0 ? 0 : offset - previousOffset;
+        entryRow[EntryRow.SEQUENCE] = account.getSequence() + 1;
+        entryRow[EntryRow.AMOUNT] = amount;
+        entryRow[EntryRow.BALANCE] = account.getBalance();
+        entryRow[EntryRow.HELD] = account.getHeld();
+        return offset;
+    }
+
+    private void indexEntry(Account account, long sequence, long offset) {
+        if (sequence % EntryIndex.INTERVAL == 0 && context.getRules().indexesEntries()) {
             record.clear();
             EntryIndex.writeRecord(offset, record);
-            appendIndexedRecord(EntryIndex.hashKey(context.getKeyHasher(), account.getId(), account.getSequence()));
+            appendIndexedRecord(EntryIndex.hashKey(context.getKeyHasher(), account.getId(), sequence));
         }
     }
 

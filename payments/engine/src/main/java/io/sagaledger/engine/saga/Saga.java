@@ -35,6 +35,9 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
     /** The part of the amount that is never held, because the saga retries a partly captured hold and ends in its first commit. */
     public long unheldAmount;
 
+    /** Whether the present command has held the funds without an entry, which the settle entry may imply. */
+    public boolean hasUnrecordedHold;
+
     /** The payer's account, once a step of the present command has looked it up. */
     @Nullable
     Account payerAccount;
@@ -81,6 +84,7 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         startedByOperator = false;
         settledPayer = null;
         payerAccount = null;
+        hasUnrecordedHold = false;
         unheldAmount = 0;
     }
 
@@ -138,6 +142,12 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         return getKind() == TransferKind.HOLD && getState() == TransferState.CREDITING
                 ? Money.calculateFee(getFeeSchedule(), getCapturedAmount())
                 : getFee();
+    }
+
+    public void setPayerAccount(Account payer) {
+        setPayer(payer.getId());
+        setPayerParticipantId(payer.getParticipantId());
+        payerAccount = payer;
     }
 
     /** Returns whether an attestation of the payee was valid in the entry that started this saga. */

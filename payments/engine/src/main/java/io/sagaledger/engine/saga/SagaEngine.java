@@ -7,6 +7,7 @@ import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.PartialReplies;
+import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SettlementWindow;
@@ -250,6 +251,7 @@ public final class SagaEngine {
         if (result != StepResult.Progress.WAITING) {
             return result;
         }
+        stepContext.recordHold(saga);
         if (action instanceof RemoteAction remoteAction) {
             return callShards(saga, remoteAction);
         }
@@ -329,10 +331,12 @@ public final class SagaEngine {
 
     private void finishSaga(Saga saga, TransferState terminalState) {
         long recordOffset = stepContext.history().appendTransfer(saga);
-        if (saga.settledPayer != null) {
-            stepContext
-                    .history()
-                    .appendSettleEntry(saga.settledPayer, saga.getCapturedAmount() + saga.getFee(), recordOffset);
+        Account payer = saga.settledPayer;
+        long settledAmount = saga.getCapturedAmount() + saga.getFee();
+        if (payer != null && saga.hasUnrecordedHold) {
+            stepContext.history().appendHoldAndSettleEntries(payer, settledAmount, recordOffset);
+        } else if (payer != null) {
+            stepContext.history().appendSettleEntry(payer, settledAmount, recordOffset);
         }
         level1Keys.onSagaEnded(saga.getSequence(), context.getTimeMillis());
         storeSaga(saga, terminalState);

@@ -14,6 +14,7 @@ import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.AccountEntry;
 import io.sagaledger.settings.ReplicatedSettings;
 import java.util.function.Predicate;
 
@@ -44,6 +45,14 @@ public record StepContext(
             saga.payerAccount = getAccount(saga.getPayer());
         }
         return saga.payerAccount;
+    }
+
+    /** Appends the hold entry that {@code saga} lacks, if any. Precedes every wait, and every other change of the payer's account. */
+    public void recordHold(Saga saga) {
+        if (saga.hasUnrecordedHold) {
+            saga.hasUnrecordedHold = false;
+            history.appendEntry(getPayer(saga), AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.getId());
+        }
     }
 
     /** Returns the owner and log time of the entry that is being applied. */

@@ -22,7 +22,10 @@ public final class HoldFundsStep {
             payer.addDailyUsage(
                     saga.getHeldAmountWithoutFee(), context.getStamp().timeMillis());
         }
-        context.history().appendEntry(payer, AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.getId());
+        saga.hasUnrecordedHold = true;
+        if (!context.machine().getRules().impliesHoldEntries()) {
+            context.recordHold(saga);
+        }
         return StepResult.Progress.DONE;
     }
 
@@ -33,6 +36,7 @@ public final class HoldFundsStep {
 
     /** Returns {@code amount} and {@code fee}, which are all or a part of the hold, to the payer. */
     static void releaseFunds(Saga saga, StepContext context, long amount, long fee) {
+        context.recordHold(saga);
         Account payer = context.getPayer(saga);
         payer.releaseHold(amount + fee);
         if (saga.getDefinition().isMetered()) {
