@@ -133,6 +133,22 @@ class AttestedTransferTest {
     }
 
     @Test
+    void asksThePayeesShardIfTheOwnSettingsLackItsParticipant() {
+        Response.Attestation actual = attestPayee(PAYEE);
+
+        Response.Transfer transfer = submitTransfer(
+                "key",
+                false,
+                new Response.Attestation(
+                        actual.participantId() + 100,
+                        actual.currencyNumber(),
+                        actual.generation(),
+                        actual.barrierNumber()));
+
+        assertThat(transfer.state()).isEqualTo(TransferState.CREDITING);
+    }
+
+    @Test
     void sendsNoCreditForADeclinedTransfer() {
         Response.Transfer transfer = (Response.Transfer)
                 cluster.submitRequest(createRequest("key", PAYEE, 5_000, false).withAttestation(attestPayee(PAYEE)));

@@ -1,6 +1,5 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.operation.account.Deposit;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.createRequest;
@@ -12,6 +11,7 @@ import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -32,18 +32,19 @@ class ImpliedHoldTest {
 
     @Test
     void storesOneRecordLessPerTransfer() {
-        assertThat(countRecords(createHistory(true, 0, 10)))
-                .isEqualTo(countRecords(createHistory(false, 0, 10)) - 10);
+        assertThat(countRecords(createHistory(true, 0, 10))).isEqualTo(countRecords(createHistory(false, 0, 10)) - 10);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void exportsTheSameEntriesInPagesOfEverySize(int limit) {
-        List<ExportedEntry> expected = listExportPages(createHistory(false, 1_000, 7), ExportHistory.Content.ENTRIES, TimeRange.ALL, 100)
+        List<ExportedEntry> expected = listExportPages(
+                        createHistory(false, 1_000, 7), ExportHistory.Content.ENTRIES, TimeRange.ALL, 100)
                 .getFirst()
                 .entries();
 
-        List<Response.ExportPage> pages = listExportPages(createHistory(true, 1_000, 7), ExportHistory.Content.ENTRIES, TimeRange.ALL, limit);
+        List<Response.ExportPage> pages =
+                listExportPages(createHistory(true, 1_000, 7), ExportHistory.Content.ENTRIES, TimeRange.ALL, limit);
 
         assertThat(expected).hasSize(16);
         assertThat(pages).allSatisfy(page -> assertThat(page.entries()).hasSizeLessThanOrEqualTo(limit));
@@ -61,9 +62,13 @@ class ImpliedHoldTest {
         for (int ageMillis = 0; ageMillis < TRANSFER_COUNT; ageMillis += 7) {
             var range = new TimeRange(0, implied.getTimeMillis() - ageMillis);
             assertThat(readFirstPage(implied, range)).isNotEmpty().isEqualTo(readFirstPage(explicit, range));
-            assertThat(listExportPages(implied, ExportHistory.Content.BALANCES, range, 10).getFirst().balances())
+            assertThat(listExportPages(implied, ExportHistory.Content.BALANCES, range, 10)
+                            .getFirst()
+                            .balances())
                     .isNotEmpty()
-                    .isEqualTo(listExportPages(explicit, ExportHistory.Content.BALANCES, range, 10).getFirst().balances());
+                    .isEqualTo(listExportPages(explicit, ExportHistory.Content.BALANCES, range, 10)
+                            .getFirst()
+                            .balances());
         }
     }
 
@@ -81,7 +86,6 @@ class ImpliedHoldTest {
         }
         return cluster;
     }
-
 
     private static int countRecords(TestCluster cluster) {
         List<Long> offsets = new ArrayList<>();

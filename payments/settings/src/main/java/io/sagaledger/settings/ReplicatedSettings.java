@@ -43,6 +43,7 @@ public final class ReplicatedSettings {
 
     private final SettingsOutputs outputs;
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
+    private final IntHashSet participantIds = new IntHashSet();
     private final IntHashSet approvingParticipantIds = new IntHashSet();
     private final IntHashSet creditApprovingParticipantIds = new IntHashSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
@@ -99,6 +100,11 @@ public final class ReplicatedSettings {
 
     public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) {
         return participantsWithQuotas.get(participantId);
+    }
+
+    /** Returns whether these settings describe {@code participantId}. They always describe the operator. */
+    public boolean isKnownParticipant(int participantId) {
+        return participantId == Principal.OPERATOR.participantId() || participantIds.contains(participantId);
     }
 
     public boolean isSuspended(int participantId) {
@@ -201,6 +207,7 @@ public final class ReplicatedSettings {
     private void replaceSettings(Settings replacement) {
         setSettings(SettingsCache.SHARED.internSettings(replacement));
         participantIdsByTokenId.clear();
+        participantIds.clear();
         approvingParticipantIds.clear();
         creditApprovingParticipantIds.clear();
         participantsWithQuotas.clear();
@@ -257,6 +264,7 @@ public final class ReplicatedSettings {
     private void indexSettings(Settings part) {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
+            participantIds.add(participant.id());
             for (ApprovalRole role : ApprovalRole.values()) {
                 setMembership(getApprovingIds(role), participant.id(), participant.approvesRole(role));
             }

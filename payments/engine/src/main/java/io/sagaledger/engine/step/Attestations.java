@@ -51,6 +51,8 @@ public final class Attestations {
                 && attestation.currencyNumber() == currencyNumber
                 && attestation.generation() == machine.getGeneration(payeeShard)
                 && context.barriers().isCurrent(payeeShard, payee, attestation.barrierNumber())
+                // This shard's settings decide whether the payee's participant is asked.
+                && context.settings().isKnownParticipant(attestation.participantId())
                 && !context.settings().isSuspended(attestation.participantId());
     }
 
