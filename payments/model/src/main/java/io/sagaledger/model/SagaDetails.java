@@ -24,7 +24,9 @@ public record SagaDetails(
 
     /** Without attributes, the bytes are those of feature levels 1 and 2. */
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(TYPICAL_BYTES);
+        ByteWriter writer = new ByteWriter(TYPICAL_BYTES
+                + (reference == null ? 0 : reference.length())
+                + attributes.metadata().getEncodedBytes());
         key.writeTo(writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);

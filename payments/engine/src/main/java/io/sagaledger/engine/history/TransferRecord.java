@@ -211,6 +211,11 @@ public class TransferRecord {
                         null);
     }
 
+    /** Returns the details that the row does not hold. The caller must not modify them. */
+    public final byte @Nullable [] getEncodedDetails() {
+        return details;
+    }
+
     public final void setDetails(SagaDetails newDetails) {
         PackedKey key = newDetails.key();
         boolean fitsInRow = newDetails.fitsInRow();

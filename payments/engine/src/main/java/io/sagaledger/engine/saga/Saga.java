@@ -73,11 +73,6 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         return values;
     }
 
-    /** Returns the details that the row does not hold. */
-    byte @Nullable [] getEncodedDetails() {
-        return details;
-    }
-
     private void clearTransientFields(int newSlot) {
         slot = newSlot;
         request = null;

@@ -1,6 +1,5 @@
 package io.sagaledger.engine.table;
 
-import com.carrotsearch.hppc.LongLongHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
@@ -35,9 +34,6 @@ public final class OutcomeNotices {
     /** Like {@link #MAX_COUNT_PER_ENDPOINT}, for the notices' keys, references and metadata. */
     public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
 
-    /** Beyond the limits of a credit endpoint, each payer's participant may still have this fraction of them. */
-    private static final int PAYER_SHARE_DIVISOR = 2;
-
     /** From this multiple of the limits the share is smaller, which bounds the notices of an endpoint that stays offline. */
     private static final int LARGE_BACKLOG_FACTOR = 4;
 
@@ -57,8 +53,8 @@ public final class OutcomeNotices {
     private static final int KEY_HASH = LAYOUT.addColumn();
     private static final RowField PARTICIPANT = LAYOUT.addField(Integer.SIZE);
 
-    /** In a notice to a payer. It is 0 if unknown, and below feature level 5. */
-    private static final RowField PAYEE_PARTICIPANT = LAYOUT.addField(Integer.SIZE);
+    /** The participant of the other side. It is 0 if unknown, and below feature level 5. */
+    private static final RowField OTHER_PARTICIPANT = LAYOUT.addField(Integer.SIZE);
 
     private static final int PAYER = LAYOUT.addColumn();
     private static final int PAYEE = LAYOUT.addColumn();
@@ -88,18 +84,7 @@ public final class OutcomeNotices {
     private final RowMap notices = new RowMap(LAYOUT.getColumnCount());
     private BlobTable details = new BlobTable();
 
-    // Both are indexed by toEndpointId.
-    private final UsageCounter counts = new UsageCounter();
-    private final UsageCounter detailBytes = new UsageCounter();
-
-    // The notices for credit endpoints. Both are indexed by toPairId.
-    private final LongLongHashMap countsByPair = new LongLongHashMap();
-    private final LongLongHashMap detailBytesByPair = new LongLongHashMap();
-
-    // The same by toEndpointId, with each payer up to its share. Sagas in flight can take one bulk sender far beyond
-    // it.
-    private final UsageCounter cappedCounts = new UsageCounter();
-    private final UsageCounter cappedDetailBytes = new UsageCounter();
+    private final NoticeUsage usage = new NoticeUsage();
 
     public OutcomeNotices(MachineContext context, Ledger ledger) {
         this.context = context;
@@ -114,8 +99,9 @@ public final class OutcomeNotices {
         PARTICIPANT.set(row, transfer.getParticipantId(role));
         if (context.getRules().storesPayeeFieldsInNotices()) {
             if (role == ApprovalRole.PAYER) {
-                PAYEE_PARTICIPANT.set(row, Math.max(0, transfer.getReportedPayeeParticipantId()));
+                OTHER_PARTICIPANT.set(row, Math.max(0, transfer.getReportedPayeeParticipantId()));
             } else {
+                OTHER_PARTICIPANT.set(row, Math.max(0, transfer.getPayerParticipantId()));
                 VERDICT_MILLIS.set(row, measureVerdictMillis(transfer));
             }
         }
@@ -153,48 +139,46 @@ public final class OutcomeNotices {
         KIND.set(row, transfer.getKind().getCode());
         REASON.set(row, reason == null ? 0 : reason.getCode() + 1);
         row.set(CURRENCY, transfer.getCurrencyNumber());
-        SagaDetails transferDetails = transfer.getDetails();
-        if (transferDetails.fitsInRow()) {
-            row.set(KEY_HIGH_BITS, transferDetails.key().highBits());
-            row.set(KEY_LOW_BITS, transferDetails.key().lowBits());
+        byte[] encodedDetails = transfer.getEncodedDetails();
+        if (encodedDetails == null) {
+            PackedKey key = transfer.getDetails().key();
+            row.set(KEY_HIGH_BITS, key.highBits());
+            row.set(KEY_LOW_BITS, key.lowBits());
         } else {
-            DETAILS_HANDLE.set(row, details.add(transferDetails.encode()));
+            DETAILS_HANDLE.set(row, details.add(encodedDetails));
         }
     }
 
     public boolean isBacklogged(ApprovalRole role, int participantId) {
-        int endpointId = toEndpointId(role, participantId);
-        long count = counts.get(endpointId);
-        return count >= MAX_COUNT_PER_ENDPOINT
-                || (count > 0 && detailBytes.get(endpointId) >= MAX_DETAIL_BYTES_PER_ENDPOINT);
+        NoticeUsage.Endpoint endpoint = usage.getEndpoint(role, participantId);
+        return endpoint.count >= MAX_COUNT_PER_ENDPOINT || endpoint.detailBytes >= MAX_DETAIL_BYTES_PER_ENDPOINT;
     }
 
     /** Returns the heap that the notices for one endpoint take. */
     public long getBytes(ApprovalRole role, int participantId) {
-        int endpointId = toEndpointId(role, participantId);
-        long count = counts.get(endpointId);
-        return count == 0 ? 0 : count * ROW_BYTES + detailBytes.get(endpointId);
+        NoticeUsage.Endpoint endpoint = usage.getEndpoint(role, participantId);
+        return endpoint.count * ROW_BYTES + endpoint.detailBytes;
     }
 
     /** Returns whether the payments of {@code payerParticipantId} have caused a large part of a credit endpoint's backlog. */
     public boolean exceedsPayerShare(int payerParticipantId, int payeeParticipantId) {
-        long pairId = toPairId(payerParticipantId, payeeParticipantId);
-        int endpointId = toEndpointId(ApprovalRole.PAYEE, payeeParticipantId);
-        boolean isBacklogLarge = cappedCounts.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_COUNT_PER_ENDPOINT
-                || cappedDetailBytes.get(endpointId) >= LARGE_BACKLOG_FACTOR * MAX_DETAIL_BYTES_PER_ENDPOINT;
-        int divisor = isBacklogLarge ? LARGE_BACKLOG_SHARE_DIVISOR : PAYER_SHARE_DIVISOR;
-        return countsByPair.get(pairId) >= MAX_COUNT_PER_ENDPOINT / divisor
-                || detailBytesByPair.get(pairId) >= MAX_DETAIL_BYTES_PER_ENDPOINT / divisor;
+        NoticeUsage.Endpoint endpoint = usage.getEndpoint(ApprovalRole.PAYEE, payeeParticipantId);
+        boolean isBacklogLarge = endpoint.cappedCount >= LARGE_BACKLOG_FACTOR * MAX_COUNT_PER_ENDPOINT
+                || endpoint.cappedDetailBytes >= LARGE_BACKLOG_FACTOR * MAX_DETAIL_BYTES_PER_ENDPOINT;
+        int divisor = isBacklogLarge ? LARGE_BACKLOG_SHARE_DIVISOR : NoticeUsage.PAYER_SHARE_DIVISOR;
+        return usage.getPairCount(payerParticipantId, payeeParticipantId) >= MAX_COUNT_PER_ENDPOINT / divisor
+                || usage.getPairDetailBytes(payerParticipantId, payeeParticipantId)
+                        >= MAX_DETAIL_BYTES_PER_ENDPOINT / divisor;
     }
 
     /** Returns the part of {@link #getBytes} of a credit endpoint that the payments of {@code payerParticipantId} have caused. */
     public long getPayerBytes(int payerParticipantId, int payeeParticipantId) {
-        long pairId = toPairId(payerParticipantId, payeeParticipantId);
-        return countsByPair.get(pairId) * ROW_BYTES + detailBytesByPair.get(pairId);
+        return usage.getPairCount(payerParticipantId, payeeParticipantId) * ROW_BYTES
+                + usage.getPairDetailBytes(payerParticipantId, payeeParticipantId);
     }
 
     public long getTotalBytes() {
-        return counts.getTotal() * ROW_BYTES + detailBytes.getTotal();
+        return usage.getTotalCount() * ROW_BYTES + usage.getTotalDetailBytes();
     }
 
     public boolean containsNotice(ApprovalRole role, long sequence) {
@@ -227,6 +211,10 @@ public final class OutcomeNotices {
     }
 
     private int getPayerParticipantId(Row row) {
+        int storedId = getRole(row) == ApprovalRole.PAYER ? getParticipantId(row) : (int) OTHER_PARTICIPANT.get(row);
+        if (storedId != 0) {
+            return storedId;
+        }
         Account payer = ledger.findAccount(row.get(PAYER));
         if (payer == null) {
             throw new MalformedDataException("a notice has payer=%d, which does not exist".formatted(row.get(PAYER)));
@@ -234,31 +222,15 @@ public final class OutcomeNotices {
         return payer.getParticipantId();
     }
 
-    private void countUsage(Row row, int sign) {
-        int endpointId = toEndpointId(getRole(row), getParticipantId(row));
-        counts.add(endpointId, sign);
-        long storedBytes = getDetailsHandle(row) == SlotTable.NO_SLOT
-                ? 0
-                : BlobTable.getStoredBytes(details.get(getDetailsHandle(row)).length);
-        detailBytes.add(endpointId, sign * storedBytes);
-        if (getRole(row) == ApprovalRole.PAYEE) {
-            long pairId = toPairId(getPayerParticipantId(row), getParticipantId(row));
-            cappedDetailBytes.add(
-                    endpointId,
-                    addPairUsage(detailBytesByPair, pairId, sign * storedBytes, MAX_DETAIL_BYTES_PER_ENDPOINT));
-            cappedCounts.add(endpointId, addPairUsage(countsByPair, pairId, sign, MAX_COUNT_PER_ENDPOINT));
-            if (countsByPair.get(pairId) == 0) {
-                countsByPair.remove(pairId);
-                detailBytesByPair.remove(pairId);
-            }
-        }
+    private int getPayeeParticipantId(Row row) {
+        return getRole(row) == ApprovalRole.PAYEE ? getParticipantId(row) : (int) OTHER_PARTICIPANT.get(row);
     }
 
-    /** Adds {@code delta}, and returns the part of it that lies within the payer's share of {@code endpointLimit}. */
-    private static long addPairUsage(LongLongHashMap amountsByPair, long pairId, long delta, long endpointLimit) {
-        long share = endpointLimit / PAYER_SHARE_DIVISOR;
-        long amount = amountsByPair.addTo(pairId, delta);
-        return Math.min(share, amount) - Math.min(share, amount - delta);
+    private void countUsage(Row row, int sign) {
+        long storedBytes = getDetailsHandle(row) == SlotTable.NO_SLOT
+                ? 0
+                : BlobTable.getStoredBytes(details.getLength(getDetailsHandle(row)));
+        usage.countNotice(getRole(row), getPayerParticipantId(row), getPayeeParticipantId(row), storedBytes, sign);
     }
 
     /** Returns the notices in the order in which their sagas began. */
@@ -277,8 +249,8 @@ public final class OutcomeNotices {
                         ? ApprovalTask.Type.CREDIT_NOTICE
                         : ApprovalTask.Type.CANCEL_NOTICE,
                 getRole(row),
-                getRole(row) == ApprovalRole.PAYER ? getParticipantId(row) : getPayerParticipantId(row),
-                getRole(row) == ApprovalRole.PAYEE ? getParticipantId(row) : (int) PAYEE_PARTICIPANT.get(row),
+                getPayerParticipantId(row),
+                getPayeeParticipantId(row),
                 new TransferId(context.getShard(), Math.abs(row.get(KEY)), row.get(KEY_HASH)),
                 row.get(PAYER),
                 row.get(PAYEE),
@@ -313,14 +285,6 @@ public final class OutcomeNotices {
 
     private static long toKey(ApprovalRole role, long sequence) {
         return role == ApprovalRole.PAYER ? sequence : -sequence;
-    }
-
-    private static long toPairId(int payerParticipantId, int payeeParticipantId) {
-        return ((long) payerParticipantId << Integer.SIZE) | payeeParticipantId;
-    }
-
-    private static int toEndpointId(ApprovalRole role, int participantId) {
-        return role == ApprovalRole.PAYER ? participantId : ~participantId;
     }
 
     public SnapshotPart takeSnapshot() {

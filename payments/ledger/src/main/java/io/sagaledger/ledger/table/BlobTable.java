@@ -5,7 +5,6 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import java.util.Arrays;
 import java.util.Objects;
 
 /** Stores byte strings as linked lists of rows, so that they add no objects to the heap. */
@@ -27,22 +26,20 @@ public final class BlobTable {
         return (long) rows.getAllocatedCount() * (Long.BYTES + BYTES_PER_ROW);
     }
 
-    private int getLength(int handle) {
+    public int getLength(int handle) {
         Objects.checkIndex(handle, rows.getSlotLimit());
         return Objects.checkIndex(rows.get(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW);
     }
 
     /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
-        int rowCount = getRowCount(bytes.length);
-        byte[] padded = Arrays.copyOf(bytes, rowCount * BYTES_PER_ROW);
         int nextSlot = SlotTable.NO_SLOT;
-        for (int start = padded.length - BYTES_PER_ROW; start >= 0; start -= BYTES_PER_ROW) {
+        for (int start = (getRowCount(bytes.length) - 1) * BYTES_PER_ROW; start >= 0; start -= BYTES_PER_ROW) {
             int slot = rows.allocateSlot();
             Row row = rows.get(slot);
             row.set(HEADER, ((long) nextSlot << Integer.SIZE) | bytes.length);
             for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
-                row.set(1 + word, LittleEndian.getLong(padded, start + word * Long.BYTES));
+                row.set(1 + word, readWord(bytes, start + word * Long.BYTES));
             }
             nextSlot = slot;
         }
@@ -50,22 +47,58 @@ public final class BlobTable {
     }
 
     public byte[] get(int handle) {
-        int length = getLength(handle);
-        byte[] padded = new byte[getRowCount(length) * BYTES_PER_ROW];
+        byte[] bytes = new byte[getLength(handle)];
         int slot = handle;
-        for (int start = 0; start < padded.length; start += BYTES_PER_ROW) {
+        for (int start = 0; start < bytes.length; start += BYTES_PER_ROW) {
             Row row = rows.get(Objects.checkIndex(slot, rows.getSlotLimit()));
             for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
-                LittleEndian.putLong(padded, start + word * Long.BYTES, row.get(1 + word));
+                writeWord(bytes, start + word * Long.BYTES, row.get(1 + word));
             }
             slot = getNextSlot(row);
         }
-        return Arrays.copyOf(padded, length);
+        return bytes;
     }
 
-    /** See {@link RowMap#prefetchRows}. */
+    /** Bytes beyond the end of {@code bytes} count as 0. */
+    private static long readWord(byte[] bytes, int offset) {
+        if (offset + Long.BYTES <= bytes.length) {
+            return LittleEndian.getLong(bytes, offset);
+        }
+        long word = 0;
+        for (int index = bytes.length - 1; index >= offset; index--) {
+            word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+        }
+        return word;
+    }
+
+    /** Omits the bytes beyond the end of {@code bytes}. */
+    private static void writeWord(byte[] bytes, int offset, long word) {
+        if (offset + Long.BYTES <= bytes.length) {
+            LittleEndian.putLong(bytes, offset, word);
+            return;
+        }
+        for (int index = offset; index < bytes.length; index++) {
+            bytes[index] = (byte) (word >>> (Byte.SIZE * (index - offset)));
+        }
+    }
+
+    /**
+     * See {@link RowMap#prefetchRows}. Follows all lists one row at a time, so that their cache misses overlap, and empties {@code handles}.
+     */
     public long prefetchBlobs(IntArrayList handles) {
-        return rows.prefetchRows(handles);
+        long sum = 0;
+        while (!handles.isEmpty()) {
+            sum += rows.prefetchRows(handles);
+            int remainingCount = 0;
+            for (int index = 0; index < handles.size(); index++) {
+                int nextSlot = getNextSlot(rows.get(handles.get(index)));
+                if (nextSlot != SlotTable.NO_SLOT) {
+                    handles.set(remainingCount++, nextSlot);
+                }
+            }
+            handles.resize(remainingCount);
+        }
+        return sum;
     }
 
     public void remove(int handle) {
