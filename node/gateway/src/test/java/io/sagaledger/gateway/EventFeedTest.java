@@ -155,6 +155,21 @@ class EventFeedTest extends EventTestBase {
     }
 
     @Test
+    void sendsRoundsOfSeveralMegabytesInOrderBeforeTheirCursor() throws Exception {
+        DuplexClient stream = openFromNow(PAYER_TOKEN, "");
+        waitForSharedReads();
+        List<String> keys =
+                IntStream.range(0, 12_000).mapToObj(index -> "key-" + index).toList();
+
+        backend.events
+                .getFirst()
+                .addAll(keys.stream().map(FakeBackend::createCompletedTransfer).toList());
+
+        assertThat(readKeysUnchecked(stream, keys.size())).isEqualTo(keys);
+        assertThat(stream.readLine().has("cursor")).isTrue();
+    }
+
+    @Test
     void idleStreamsReserveNoPages() throws Exception {
         backend.deferredRequests = request -> request instanceof ListEvents read && !read.confirmed();
         for (int index = 0; index < 20; index++) {

@@ -2,7 +2,6 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.ParticipantQueue;
-import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.WorkClass;
@@ -21,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class EventReplay {
     private static final int MAX_PAGE_LIMIT = 256;
 
-    /** Beyond this, the buffers are discarded and start again at a later round. */
+    /** Beyond both of these limits, the buffers are discarded and start again at a later round. */
     private static final long MAX_BUFFERED_BYTES = 4L << 20;
+
+    /** One round of a large participant can exceed {@link #MAX_BUFFERED_BYTES}, and its replay would then never catch up. */
+    private static final int MAX_BUFFERED_TICKS = 10;
 
     /** A replica keeps an expired file for a minute after a read of it, so a stream that waits for its client reads this often. */
     private static final int LEASE_RENEWAL_TICKS = 50;
@@ -45,6 +47,9 @@ final class EventReplay {
     private boolean waitingForCapacity;
     private long reservedBufferBytes;
     private long tick;
+
+    /** The last tick in which the buffers were empty. */
+    private long emptyBufferTick;
 
     /** {@code endOffsets} are offsets that the shards have reached. */
     EventReplay(
@@ -85,7 +90,7 @@ final class EventReplay {
     /** {@code events} are those of {@code round} that the stream selects. */
     void addRound(EventRound round, List<EventRound.Event> events) {
         lastRound = round;
-        if (stream.isWaitingForClient()) {
+        if (stream.isClientSlow()) {
             discardBuffers();
             return;
         }
@@ -116,11 +121,12 @@ final class EventReplay {
             bufferedBytes += replay.bufferedBytes;
         }
         if (bufferedBytes == 0) {
+            emptyBufferTick = tick;
             return;
         }
-        if (bufferedBytes <= MAX_BUFFERED_BYTES
+        if ((bufferedBytes <= MAX_BUFFERED_BYTES || tick - emptyBufferTick <= MAX_BUFFERED_TICKS)
                 && !stream.isClosed()
-                && isMemoryPlentiful()
+                && stream.isMemoryPlentiful()
                 && stream.getMemory().tryReserve(bufferedBytes)) {
             reservedBufferBytes = bufferedBytes;
         } else {
@@ -131,17 +137,12 @@ final class EventReplay {
     void discardBuffers() {
         releaseBufferMemory();
         shards.forEach(ShardReplay::clearBuffer);
+        emptyBufferTick = tick;
     }
 
     private void releaseBufferMemory() {
         stream.getMemory().releaseBytes(reservedBufferBytes);
         reservedBufferBytes = 0;
-    }
-
-    /** Buffers and concurrent reads only save time, so the replays of many participants must not take the memory of their payments. */
-    private boolean isMemoryPlentiful() {
-        MemoryBudget budget = context.gateway().config().memoryBudget();
-        return budget.getReservedBytes() < budget.getCapacityBytes() / 2;
     }
 
     void advanceTick() {
@@ -257,7 +258,7 @@ final class EventReplay {
 
         boolean tryStartRead() {
             if (openReadCount >= queue.getMaxEventPageCount()
-                    || (openReadCount > 0 && !isMemoryPlentiful())
+                    || (openReadCount > 0 && !stream.isMemoryPlentiful())
                     || queue.checkBacklog(WorkClass.READ, source) != ParticipantQueue.Outcome.ADMITTED
                     || !reader.tryStartRead(limit ->
                             new ListEvents(shard, getOffset(), limit, confirmed, subscription.includesHolds))) {

@@ -1,15 +1,13 @@
 package io.sagaledger.gateway.api;
 
-import io.netty.buffer.ByteBuf;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.gateway.json.JsonOutput;
-import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +17,6 @@ import org.jspecify.annotations.Nullable;
  * together with the lines that it covers, so a cursor covers exactly the lines before it.
  */
 final class EventStream implements ExchangeListener {
-    private static final byte[] START_WITH_TRANSFER = JsonOutput.encodeTemplate("{'transfer':");
-    private static final byte[] START_WITH_CURSOR = JsonOutput.encodeTemplate("{'cursor':");
-    private static final byte[] START_WITH_ERROR = JsonOutput.encodeTemplate("{'error':");
-    private static final byte[] NO_PREFIX = {};
-    private static final int CURSOR_LINE_OVERHEAD_BYTES = 16;
-
-    /** Reading further ahead of the client gains nothing. */
-    private static final long MAX_UNSENT_BYTES = 1L << 20;
-
     private static final int HEARTBEAT_TICKS = 100;
 
     private final LoopContext context;
@@ -37,6 +26,7 @@ final class EventStream implements ExchangeListener {
     private final ParticipantQueue queue;
     private final EventSubscription subscription;
     private final boolean following;
+    private final EventWriter writer;
     private final FlushQueue.Flush flush;
 
     /** Null while the stream has caught up. */
@@ -57,6 +47,7 @@ final class EventStream implements ExchangeListener {
         this.queue = queue;
         this.subscription = subscription;
         this.following = following;
+        this.writer = new EventWriter(router, exchange, credential.principal());
         this.flush = context.flushQueue().createFlush(this::endGroup);
     }
 
@@ -88,11 +79,22 @@ final class EventStream implements ExchangeListener {
     }
 
     boolean isWaitingForClient() {
-        return exchange.getUnsentBytes() > MAX_UNSENT_BYTES;
+        return writer.isBusy();
+    }
+
+    boolean isClientSlow() {
+        return writer.isClientSlow();
+    }
+
+    /** Queues and concurrent reads only save time, so the streams of many participants must not take the memory of their payments. */
+    boolean isMemoryPlentiful() {
+        MemoryBudget budget = context.gateway().config().memoryBudget();
+        return budget.getReservedBytes() < budget.getCapacityBytes() / 2;
     }
 
     @Override
     public void onContentSent() {
+        writer.scheduleSlice();
         if (replay != null) {
             replay.startReads();
         }
@@ -102,6 +104,7 @@ final class EventStream implements ExchangeListener {
     public void onClose() {
         router.removeStream(this);
         queue.releaseEventStream();
+        writer.discardGroups();
         if (replay != null) {
             replay.discardBuffers();
         }
@@ -112,8 +115,10 @@ final class EventStream implements ExchangeListener {
         if (replay != null || isClosed()) {
             return;
         }
-        List<Response.Transfer> transfers =
-                events.stream().map(EventRound.Event::getTransfer).toList();
+        List<Response.Transfer> transfers = new ArrayList<>(events.size());
+        for (EventRound.Event event : events) {
+            transfers.add(event.getTransfer());
+        }
         long byteCount = EventPageReader.estimateBytes(transfers);
         if (isRevoked() || !tryAdmitFeedEvents(transfers.size(), byteCount)) {
             replay = new EventReplay(context, this, queue, previousPositions.copy(), previousPositions.offsets());
@@ -121,10 +126,7 @@ final class EventStream implements ExchangeListener {
             endIfRevoked();
             return;
         }
-        String cursor = router.getCursor(subscription.partition);
-        ByteBuf lines = encodeTransfers(transfers, byteCount + cursor.length() + CURSOR_LINE_OVERHEAD_BYTES);
-        appendCursor(lines, cursor);
-        exchange.sendContent(lines);
+        sendWithCursor(transfers, byteCount);
     }
 
     /**
@@ -132,7 +134,7 @@ final class EventStream implements ExchangeListener {
      * would follow costs more than they do.
      */
     boolean tryAdmitFeedEvents(int eventCount, long byteCount) {
-        return !isWaitingForClient()
+        return (!writer.isBusy() || (!writer.isClientSlow() && isMemoryPlentiful()))
                 && getMemory().hasRoom(byteCount)
                 && queue.tryChargeFeedEvents(eventCount, byteCount);
     }
@@ -163,7 +165,7 @@ final class EventStream implements ExchangeListener {
     void sendTransfers(List<Response.Transfer> transfers) {
         endIfRevoked();
         if (!transfers.isEmpty() && !isClosed()) {
-            exchange.sendContent(encodeTransfers(transfers, EventPageReader.estimateBytes(transfers)));
+            writer.addGroup(transfers, EventPageReader.estimateBytes(transfers), null);
             flush.scheduleFlush();
         }
     }
@@ -190,52 +192,27 @@ final class EventStream implements ExchangeListener {
 
     void endWithError(ApiException problem) {
         if (!isClosed()) {
-            ByteBuf lines = encodeCursorLine();
-            appendLine(lines, START_WITH_ERROR, output -> problem.writeBody(output, false));
-            exchange.sendContent(lines);
-            exchange.endStream();
+            sendWithCursor(List.of(), 0);
+            writer.endStream(problem);
         }
     }
 
     private void endGroup() {
         if (!isClosed()) {
-            exchange.sendContent(encodeCursorLine());
+            sendWithCursor(List.of(), 0);
             if (!following && replay != null && replay.isFinished()) {
-                exchange.endStream();
+                writer.endStream(null);
             }
         }
     }
 
-    private ByteBuf encodeTransfers(List<Response.Transfer> transfers, long capacityBytes) {
-        ByteBuf lines = exchange.allocateBuffer(Math.toIntExact(capacityBytes));
-        for (Response.Transfer transfer : transfers) {
-            appendLine(
-                    lines,
-                    START_WITH_TRANSFER,
-                    output -> LedgerJson.writeTransfer(output, transfer, credential.principal(), true));
-        }
-        return lines;
-    }
-
-    private ByteBuf encodeCursorLine() {
-        String cursor = replay == null
-                ? router.getCursor(subscription.partition)
-                : router.encodeCursor(subscription.partition, replay.getPositions());
-        ByteBuf line = exchange.allocateBuffer(cursor.length() + CURSOR_LINE_OVERHEAD_BYTES);
-        appendCursor(line, cursor);
-        return line;
-    }
-
-    private void appendCursor(ByteBuf buffer, String cursor) {
+    private void sendWithCursor(List<Response.Transfer> transfers, long byteCount) {
         lastCursorTick = router.getTick();
-        appendLine(buffer, START_WITH_CURSOR, output -> output.writeString(NO_PREFIX, cursor));
-    }
-
-    private void appendLine(ByteBuf buffer, byte[] prefix, JsonOutput.ValueWriter valueWriter) {
-        context.output().appendLine(buffer, output -> {
-            output.writeTemplate(prefix);
-            valueWriter.writeValue(output);
-            output.writeTemplate(JsonOutput.END_OBJECT);
-        });
+        writer.addGroup(
+                transfers,
+                byteCount,
+                replay == null
+                        ? router.getCursor(subscription.partition)
+                        : router.encodeCursor(subscription.partition, replay.getPositions()));
     }
 }
