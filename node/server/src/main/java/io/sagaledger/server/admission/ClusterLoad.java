@@ -1,22 +1,20 @@
 package io.sagaledger.server.admission;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.server.admission.LoadReport.Flag;
 import io.sagaledger.server.admission.LoadReport.Usage;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.ToLongBiFunction;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The load of the cluster, from the recent report of each node. No single site determines it while a quorum of others keeps up. */
@@ -36,42 +34,64 @@ final class ClusterLoad {
     private final Map<Integer, LoadReport> reportsByNode;
     private final Map<Integer, List<LoadReport>> readyReportsBySite = new HashMap<>();
 
-    /** By participant id and node. */
-    private final Map<Integer, Map<Integer, Usage>> usages = new HashMap<>();
+    /** The keys and values of {@code reportsByNode}, in the order of {@link ParticipantLoad#usages}. */
+    private final int[] nodes;
+
+    private final LoadReport[] reports;
+    private final IntObjectHashMap<ParticipantLoad> participantsById = new IntObjectHashMap<>();
+    private final List<ParticipantLoad> participants = new ArrayList<>();
 
     private final long totalRate;
     private final long heaviestRate;
-    private final long totalWeight;
+    private long totalWeight;
+    private long listedRate;
+
+    /** The usage of one participant at all nodes. */
+    private static final class ParticipantLoad {
+        final int id;
+        final @Nullable Usage[] usages;
+        long rate;
+        boolean throttled;
+
+        ParticipantLoad(int id, int nodeCount) {
+            this.id = id;
+            usages = new Usage[nodeCount];
+        }
+    }
 
     ClusterLoad(Map<Integer, LoadReport> reportsByNode) {
         this.reportsByNode = reportsByNode;
-        reportsByNode.forEach((node, report) -> {
-            if (!report.workerDelaysNanos().isEmpty()) {
+        nodes = reportsByNode.keySet().stream().mapToInt(Integer::intValue).toArray();
+        reports = reportsByNode.values().toArray(LoadReport[]::new);
+        for (int index = 0; index < nodes.length; index++) {
+            if (!reports[index].workerDelaysNanos().isEmpty()) {
                 readyReportsBySite
-                        .computeIfAbsent(NodeIds.getSite(node), _ -> new ArrayList<>())
-                        .add(report);
+                        .computeIfAbsent(NodeIds.getSite(nodes[index]), _ -> new ArrayList<>())
+                        .add(reports[index]);
             }
-            for (Usage usage : report.usages()) {
-                usages.computeIfAbsent(usage.participantId(), _ -> new HashMap<>())
-                        .put(node, usage);
+            for (Usage usage : reports[index].usages()) {
+                addUsage(index, usage);
             }
-        });
-        totalRate = reportsByNode.values().stream()
-                .mapToLong(LoadReport::admittedRate)
-                .sum();
-        totalWeight = streamUsages().mapToLong(ClusterLoad::computeWeight).sum();
-        heaviestRate = usages.values().stream()
-                .mapToLong(byNode -> sumRates(byNode.values()))
+        }
+        totalRate = Arrays.stream(reports).mapToLong(LoadReport::admittedRate).sum();
+        heaviestRate = participants.stream()
+                .mapToLong(participant -> participant.rate)
                 .max()
                 .orElse(0);
     }
 
-    private Stream<Usage> streamUsages() {
-        return reportsByNode.values().stream().flatMap(report -> report.usages().stream());
-    }
-
-    private static long sumRates(Collection<Usage> usages) {
-        return usages.stream().mapToLong(Usage::rate).sum();
+    private void addUsage(int nodeIndex, Usage usage) {
+        ParticipantLoad participant = participantsById.get(usage.participantId());
+        if (participant == null) {
+            participant = new ParticipantLoad(usage.participantId(), nodes.length);
+            participantsById.put(participant.id, participant);
+            participants.add(participant);
+        }
+        participant.usages[nodeIndex] = usage;
+        participant.rate += usage.rate();
+        participant.throttled |= usage.throttled();
+        listedRate += usage.rate();
+        totalWeight += computeWeight(usage);
     }
 
     /** Returns the delay that refusing work can reduce. */
@@ -165,25 +185,27 @@ final class ClusterLoad {
     }
 
     boolean isAnyParticipantThrottled() {
-        return streamUsages().anyMatch(Usage::throttled);
+        return participants.stream().anyMatch(participant -> participant.throttled);
     }
 
-    Set<Integer> getParticipantIds() {
-        return usages.keySet();
+    void forEachParticipantId(IntConsumer action) {
+        participants.forEach(participant -> action.accept(participant.id));
     }
 
     /** Returns the admitted cost per second of {@code participantId} at all nodes. */
     double computeRate(int participantId) {
-        return (double) sumRates(usages.getOrDefault(participantId, Map.of()).values());
+        ParticipantLoad participant = participantsById.get(participantId);
+        return participant == null ? 0 : (double) participant.rate;
     }
 
     /** Returns the admitted cost per second of the participants that did not fit into the reports. */
     long computeUnlistedRate() {
-        return totalRate - streamUsages().mapToLong(Usage::rate).sum();
+        return totalRate - listedRate;
     }
 
     boolean isThrottled(int participantId) {
-        return usages.getOrDefault(participantId, Map.of()).values().stream().anyMatch(Usage::throttled);
+        ParticipantLoad participant = participantsById.get(participantId);
+        return participant != null && participant.throttled;
     }
 
     boolean isBacklogGrowing() {
@@ -204,14 +226,23 @@ final class ClusterLoad {
         return otherRate > MIN_PROTECTED_FRACTION * heaviestRate ? (double) otherRate : Double.POSITIVE_INFINITY;
     }
 
-    /** Returns whether one participant uses more than all others together, and they are worth protecting. */
+    /**
+     * Returns whether one participant uses clearly more than all others together, and they are worth protecting. A scheme's largest bank
+     * can have about half of the load, which includes its verdicts on the others' payments.
+     */
     boolean hasDominantParticipant() {
-        return heaviestRate > Math.max(MIN_LIMITED_RATE, computeProtectedRate());
+        return heaviestRate > Math.max(MIN_LIMITED_RATE, MAX_STEADY_RATE_FACTOR * computeProtectedRate());
     }
 
     boolean isBulkQueue(int participantId, int node) {
-        Usage usage = usages.getOrDefault(participantId, Map.of()).get(node);
-        return usage != null && computeWeight(usage) > BULK_FRACTION * totalWeight;
+        ParticipantLoad participant = participantsById.get(participantId);
+        for (int index = 0; participant != null && index < nodes.length; index++) {
+            Usage usage = participant.usages[index];
+            if (usage != null && nodes[index] == node) {
+                return computeWeight(usage) > BULK_FRACTION * totalWeight;
+            }
+        }
+        return false;
     }
 
     /** A queue that waits for its outstanding operations admits nothing in the meantime. */
@@ -221,32 +252,35 @@ final class ClusterLoad {
 
     /** Returns the most that one participant may use if all together may use {@code clusterRate}. */
     double divideRate(double clusterRate) {
-        double[] demands = usages.values().stream()
-                .mapToDouble(byNode -> byNode.values().stream().anyMatch(Usage::throttled)
-                        ? Double.POSITIVE_INFINITY
-                        : (double) sumRates(byNode.values()))
-                .sorted()
+        double[] demands = participants.stream()
+                .mapToDouble(
+                        participant -> participant.throttled ? Double.POSITIVE_INFINITY : (double) participant.rate)
                 .toArray();
-        return computeFairShare(clusterRate, Arrays.stream(demands).limit(Math.max(0, demands.length - 1)));
+        Arrays.sort(demands);
+        return computeFairShare(clusterRate, demands, Math.max(0, demands.length - 1));
     }
 
     /** Returns the part of {@code share} for {@code localNode}. The nodes at which the participant asks for more get equal parts. */
     double computeLocalRate(int participantId, int localNode, double share) {
-        Map<Integer, Usage> usagesByNode = usages.getOrDefault(participantId, Map.of());
-        return computeFairShare(
-                share,
-                reportsByNode.entrySet().stream()
-                        .filter(entry -> entry.getKey() != localNode)
-                        .mapToDouble(entry -> estimateDemand(entry.getValue(), usagesByNode.get(entry.getKey()))));
+        ParticipantLoad participant = participantsById.get(participantId);
+        double[] demands = new double[nodes.length];
+        int count = 0;
+        for (int index = 0; index < nodes.length; index++) {
+            if (nodes[index] != localNode) {
+                demands[count++] =
+                        estimateDemand(reports[index], participant == null ? null : participant.usages[index]);
+            }
+        }
+        Arrays.sort(demands, 0, count);
+        return computeFairShare(share, demands, count);
     }
 
-    /** Returns the max-min fair part of {@code rate} for a consumer without a bound that competes with {@code otherDemands}. */
-    private static double computeFairShare(double rate, DoubleStream otherDemands) {
-        double[] demands = otherDemands.sorted().toArray();
+    /** Returns the max-min fair part of {@code rate} for a consumer without a bound that competes with the first {@code count} demands. */
+    private static double computeFairShare(double rate, double[] sortedDemands, int count) {
         double remainingRate = rate;
-        int remainingCount = demands.length + 1;
-        for (int index = 0; index < demands.length && demands[index] < remainingRate / remainingCount; index++) {
-            remainingRate -= demands[index];
+        int remainingCount = count + 1;
+        for (int index = 0; index < count && sortedDemands[index] < remainingRate / remainingCount; index++) {
+            remainingRate -= sortedDemands[index];
             remainingCount--;
         }
         return remainingRate / remainingCount;

@@ -1,10 +1,12 @@
 package io.sagaledger.server.admission;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds the participants that cause an overload. Under a limit a flood is admitted at no higher rate than a large steady participant,
@@ -14,10 +16,23 @@ final class FloodDetector {
     /** Outlasts the backlog that a flood leaves, and the backoff of a refused client. */
     private static final double AVERAGING_SECONDS = 10;
 
-    /** In cost per second. */
-    private final Map<Integer, Double> demandsByParticipantId = new HashMap<>();
+    private final IntObjectHashMap<Demand> demandsByParticipantId = new IntObjectHashMap<>();
+
+    /** Stays nearly sorted from one {@link #findFlood} to the next. */
+    private final List<Demand> demands = new ArrayList<>();
 
     private double maxDemand;
+
+    private static final class Demand {
+        final int participantId;
+
+        /** In cost per second. */
+        double rate;
+
+        Demand(int participantId) {
+            this.participantId = participantId;
+        }
+    }
 
     /**
      * The heaviest participants, without which the cluster would keep up.
@@ -58,40 +73,50 @@ final class FloodDetector {
     void updateDemands(ClusterLoad load, Map<Integer, Double> offeredFactors, double elapsedSeconds) {
         if (!load.hasFlag(LoadReport.Flag.CONGESTED)) {
             demandsByParticipantId.clear();
+            demands.clear();
         }
-        load.getParticipantIds().forEach(participantId -> demandsByParticipantId.putIfAbsent(participantId, 0.0));
-        double weight = -Math.expm1(-elapsedSeconds / AVERAGING_SECONDS);
-        demandsByParticipantId.replaceAll((participantId, demand) -> {
-            double rate = load.computeRate(participantId);
-            Double offeredFactor = offeredFactors.get(participantId);
-            double offeredRate =
-                    !load.isThrottled(participantId) ? rate : offeredFactor == null ? demand : offeredFactor * rate;
-            return Math.max(rate, demand + weight * (offeredRate - demand));
+        load.forEachParticipantId(participantId -> {
+            if (!demandsByParticipantId.containsKey(participantId)) {
+                demands.add(new Demand(participantId));
+                demandsByParticipantId.put(participantId, demands.getLast());
+            }
         });
-        maxDemand = demandsByParticipantId.values().stream().reduce(0.0, Math::max);
+        double weight = -Math.expm1(-elapsedSeconds / AVERAGING_SECONDS);
+        maxDemand = 0;
+        for (Demand demand : demands) {
+            double rate = load.computeRate(demand.participantId);
+            double offeredRate = rate;
+            if (load.isThrottled(demand.participantId)) {
+                Double offeredFactor = offeredFactors.get(demand.participantId);
+                offeredRate = offeredFactor == null ? demand.rate : offeredFactor * rate;
+            }
+            demand.rate = Math.max(rate, demand.rate + weight * (offeredRate - demand.rate));
+            maxDemand = Math.max(maxDemand, demand.rate);
+        }
     }
 
     /** Returns the fewest participants that each demand clearly more than any other, and without which the load is below {@code servedRate}. */
     Flood findFlood(ClusterLoad load, double servedRate) {
-        List<Integer> participantIds = demandsByParticipantId.keySet().stream()
-                .sorted(Comparator.comparingDouble(this::getDemand).reversed())
-                .toList();
+        demands.sort((first, second) -> Double.compare(second.rate, first.rate));
         double otherRate = load.computeUnlistedRate()
-                + participantIds.stream()
-                        .mapToDouble(participantId -> estimateRate(load, participantId))
+                + demands.stream()
+                        .mapToDouble(demand -> estimateRate(load, demand))
                         .sum();
-        for (int count = 1; count < participantIds.size(); count++) {
-            int lastId = participantIds.get(count - 1);
-            otherRate -= estimateRate(load, lastId);
-            if (otherRate < servedRate
-                    && getDemand(lastId) > ClusterLoad.MAX_STEADY_RATE_FACTOR * getDemand(participantIds.get(count))) {
+        for (int count = 1; count < demands.size(); count++) {
+            Demand last = demands.get(count - 1);
+            otherRate -= estimateRate(load, last);
+            if (otherRate < servedRate && last.rate > ClusterLoad.MAX_STEADY_RATE_FACTOR * demands.get(count).rate) {
+                double[] otherRates = demands.stream()
+                        .skip(count)
+                        .mapToDouble(demand -> load.computeRate(demand.participantId))
+                        .toArray();
+                Arrays.sort(otherRates);
                 return new Flood(
-                        Set.copyOf(participantIds.subList(0, count)),
-                        participantIds.stream()
-                                .skip(count)
-                                .map(load::computeRate)
-                                .sorted(Comparator.reverseOrder())
-                                .toList());
+                        demands.stream()
+                                .limit(count)
+                                .map(demand -> demand.participantId)
+                                .collect(Collectors.toUnmodifiableSet()),
+                        Arrays.stream(otherRates).boxed().toList().reversed());
             }
         }
         return Flood.NONE;
@@ -99,15 +124,12 @@ final class FloodDetector {
 
     /** Returns whether another participant demands clearly more than {@code participantId}. */
     boolean isBelowHeaviest(int participantId) {
-        return maxDemand > ClusterLoad.MAX_STEADY_RATE_FACTOR * getDemand(participantId);
-    }
-
-    private double getDemand(int participantId) {
-        return demandsByParticipantId.getOrDefault(participantId, 0.0);
+        Demand demand = demandsByParticipantId.get(participantId);
+        return maxDemand > ClusterLoad.MAX_STEADY_RATE_FACTOR * (demand == null ? 0 : demand.rate);
     }
 
     /** The demand follows peaks, so it overstates a participant that is admitted in full. */
-    private double estimateRate(ClusterLoad load, int participantId) {
-        return load.isThrottled(participantId) ? getDemand(participantId) : load.computeRate(participantId);
+    private static double estimateRate(ClusterLoad load, Demand demand) {
+        return load.isThrottled(demand.participantId) ? demand.rate : load.computeRate(demand.participantId);
     }
 }
