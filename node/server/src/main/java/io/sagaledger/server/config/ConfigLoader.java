@@ -29,7 +29,7 @@ public final class ConfigLoader {
     static final String DATA_DIRECTORY = "data";
 
     private static final int DEFAULT_API_THREADS =
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     private static final int DEFAULT_BATCH_INTERVAL_MICROS = 1_000;
     private static final int DEFAULT_AUDIT_INTERVAL_SECONDS = 60;
 
