@@ -59,6 +59,10 @@ final class MergedPost {
         }
     }
 
+    boolean hasRequests() {
+        return !epochsByShard.isEmpty();
+    }
+
     int getBodyBytes() {
         return body.size();
     }

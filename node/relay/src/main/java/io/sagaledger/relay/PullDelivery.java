@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** The streams that participants have opened at one node. */
 final class PullDelivery {
     private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = 10_000_000_000L;
+
+    /** Fewer bytes of notices wait for a request or for the next tick, because each write also causes an acknowledgement. */
+    private static final int MAX_DELAYED_NOTICE_BYTES = 64 << 10;
+
     private static final int NODE_BITS = 16;
 
     /** With the node's bits, a stream id is below 2^53 and so exact in JavaScript. */
@@ -120,7 +124,9 @@ final class PullDelivery {
         unwrittenBytes -= selected.getUnwrittenBytes();
         selected.addBatch(batch, text, nowNanos);
         unwrittenBytes += selected.getUnwrittenBytes();
-        streamsToWrite.add(selected);
+        if (!batch.requests.isEmpty() || selected.getUnwrittenBytes() >= MAX_DELAYED_NOTICE_BYTES) {
+            streamsToWrite.add(selected);
+        }
     }
 
     private static boolean isBetterStream(PullStream stream, PullStream other) {
@@ -202,7 +208,9 @@ final class PullDelivery {
                 endStream(stream, reason);
                 continue;
             }
-            dropExpiredLines(stream, nowNanos);
+            if (stream.getUnwrittenBytes() > 0) {
+                streamsToWrite.add(stream);
+            }
             stream.markOverdueEntries(
                     nowNanos, entry -> results.reportResult(entry.batch(), ResultType.STREAM_OVERDUE));
             state.addStreams(OpenStream.newBuilder()

@@ -72,9 +72,13 @@ final class PullStream {
     void writeLines() {
         byte[] lines = unwrittenLines.toByteArray();
         writtenSequence = lastSequence;
-        recentEntries.addAll(unwrittenEntries);
+        int requestCount = 0;
+        for (Entry entry : unwrittenEntries) {
+            requestCount += entry.batch().requests.size();
+            recentEntries.add(entry);
+        }
         clearUnwrittenLines();
-        listener.onLines(lines);
+        listener.onLines(lines, requestCount);
     }
 
     /** Takes back the sequences of the unwritten lines, so that the stream has no gap. */

@@ -115,8 +115,10 @@ final class PushDelivery {
     }
 
     private boolean isDue(MergedPost post, long nowNanos) {
+        long waitNanos = nowNanos - post.oldestSentNanos;
         return post.isSealed
-                || ((postAllowance >= 1 || nowNanos - post.oldestSentNanos >= MAX_RATE_DELAY_NANOS)
+                || ((post.hasRequests() || waitNanos >= Relay.MAX_NOTICE_DELAY_NANOS)
+                        && (postAllowance >= 1 || waitNanos >= MAX_RATE_DELAY_NANOS)
                         && post.endpoint.isMergedPostDue(nowNanos, computeSpacingNanos(post.endpoint)));
     }
 

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 final class PushEndpoint {
     private static final long MIN_INTERVAL_NANOS = 10_000_000;
 
-    /** An endpoint that answers after 1.4 s thus has 25 posts open, and a silent one 96. */
-    private static final long INTERVAL_PER_OPEN_POST_NANOS = 2_000_000;
+    /** An endpoint that answers after 1.5 s thus has 70 posts open, and a line waits for at most 21 ms. */
+    private static final long INTERVAL_PER_OPEN_POST_NANOS = 160_000;
+
+    /** Replaces the former while the endpoint is stalled, so that a silent one has about 100 posts open. */
+    private static final long STALLED_INTERVAL_PER_OPEN_POST_NANOS = 2_000_000;
 
     private static final long MIN_BACKOFF_NANOS = 50_000_000;
 
@@ -69,7 +72,8 @@ final class PushEndpoint {
 
     /** Returns whether a post that could take more lines may start, if such posts must be at least {@code spacingNanos} apart. */
     boolean isMergedPostDue(long nowNanos, long spacingNanos) {
-        long intervalNanos = Math.max(spacingNanos, MIN_INTERVAL_NANOS + openCount * INTERVAL_PER_OPEN_POST_NANOS);
+        long nanosPerOpenPost = isStalled ? STALLED_INTERVAL_PER_OPEN_POST_NANOS : INTERVAL_PER_OPEN_POST_NANOS;
+        long intervalNanos = Math.max(spacingNanos, MIN_INTERVAL_NANOS + openCount * nanosPerOpenPost);
         return nowNanos >= lastStartNanos + intervalNanos && nowNanos >= backoffStartNanos + backoffNanos;
     }
 

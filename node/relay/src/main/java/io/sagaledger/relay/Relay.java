@@ -22,6 +22,9 @@ public final class Relay {
     /** Lines without a response or an acknowledgement are repeated after this time, or later for an endpoint that is usually slow. */
     static final long REPEAT_DELAY_NANOS = 1_000_000_000;
 
+    /** No payment waits for a notice, so it waits up to this long to share a post or a write with other lines. */
+    static final long MAX_NOTICE_DELAY_NANOS = TICK_NANOS;
+
     static final long OFFLINE_DELAY_NANOS = 5_000_000_000L;
 
     private static final int CONFIRMATION_INTERVAL_TICKS = 2;

@@ -21,6 +21,7 @@ class PullDeliveryTest {
 
     private static final class Stream implements StreamListener {
         final List<String> lines = new ArrayList<>();
+        final List<Integer> requestCountsByWrite = new ArrayList<>();
         long id;
         CloseReason reason;
 
@@ -30,8 +31,9 @@ class PullDeliveryTest {
         }
 
         @Override
-        public void onLines(byte[] text) {
+        public void onLines(byte[] text, int requestCount) {
             new String(text, StandardCharsets.US_ASCII).lines().forEach(lines::add);
+            requestCountsByWrite.add(requestCount);
         }
 
         @Override
@@ -61,6 +63,23 @@ class PullDeliveryTest {
         assertThat(stream.lines).hasSize(11).endsWith("{\"sequence\":11,\"number\":11,\"epoch\":1}");
         assertThat(batches.subList(0, 10)).allMatch(batch -> batch.events.equals(List.of("pending")));
         assertThat(batches.getLast().events).isEmpty();
+    }
+
+    @Test
+    void writesANoticeWithTheNextRequestOrAtTheNextTick() {
+        Stream stream = openAnnouncedStream(0, BANK);
+        cluster.addNotice(0, BANK);
+        cluster.runFor(10);
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(2);
+        cluster.addNotice(0, BANK);
+        cluster.runFor(10);
+        assertThat(stream.lines).hasSize(2);
+
+        cluster.runFor(100);
+
+        assertThat(stream.lines).hasSize(3);
+        assertThat(stream.requestCountsByWrite).containsExactly(1, 0);
     }
 
     @Test

@@ -46,6 +46,20 @@ class PushDeliveryTest {
     }
 
     @Test
+    void delaysANoticeUntilARequestFollowsOrFor100Milliseconds() {
+        cluster.addNotice(0, BANK);
+        cluster.addNotice(0, BANK + 1);
+        cluster.runFor(50);
+        assertThat(posts).isEmpty();
+
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(10);
+        assertThat(posts).map(post -> post.listLines().size()).containsExactly(2);
+        cluster.runFor(50);
+        assertThat(posts).map(post -> post.listLines().size()).containsExactly(2, 1);
+    }
+
+    @Test
     void spreadsTheParticipantsOverTheNodesOfTheSite() {
         IntStream.rangeClosed(1, 30).forEach(bank -> cluster.sendRequest(0, bank));
         cluster.runFor(500);

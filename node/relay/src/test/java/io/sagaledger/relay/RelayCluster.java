@@ -227,18 +227,16 @@ final class RelayCluster {
 
     /** Adds a request of shard 0 for a credit to the next frame. */
     Batch addRequest(int node, int participantId, EndpointBatch.MergeGroup group, long epoch) {
-        var task = new ApprovalTask(
-                ApprovalTask.Type.REQUEST,
-                ApprovalRole.PAYEE,
-                0,
-                participantId,
-                new TransferId(0, ++lastNumber, 0),
-                1,
-                2,
-                3,
-                4,
-                null);
-        return addTask(node, task, group, epoch);
+        return addTask(node, createTask(ApprovalTask.Type.REQUEST, participantId), group, epoch);
+    }
+
+    void addNotice(int node, int participantId) {
+        addTask(node, createTask(ApprovalTask.Type.CREDIT_NOTICE, participantId), EndpointBatch.MergeGroup.NEW, 1);
+    }
+
+    private ApprovalTask createTask(ApprovalTask.Type type, int participantId) {
+        return new ApprovalTask(
+                type, ApprovalRole.PAYEE, 0, participantId, new TransferId(0, ++lastNumber, 0), 1, 2, 3, 4, null);
     }
 
     Batch addTask(int node, ApprovalTask task, EndpointBatch.MergeGroup group, long epoch) {

@@ -9,6 +9,7 @@ import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.JsonOutput;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     private final LoopContext context;
     private final Exchange exchange;
     private final Credential credential;
+    private final ParticipantQueue queue;
     private final MessageStreams.Stream source;
     private final Future<?> timer;
     private boolean started;
@@ -43,6 +45,7 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
+        this.queue = context.gateway().queues().getQueue(credential.principal());
         this.timer = context.scheduleRepeatedly(this::onTick, TICK_MILLIS);
         this.source = streams.openStream(credential.principal().participantId(), this);
     }
@@ -88,9 +91,10 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     }
 
     @Override
-    public void onLines(byte[] lines) {
+    public void onLines(byte[] lines, int requestCount) {
         runOnEventLoop(() -> {
             idleTickCount = 0;
+            queue.expectVerdicts(requestCount);
             exchange.sendContent(Unpooled.wrappedBuffer(lines));
             updateWritability();
         });

@@ -18,6 +18,9 @@ public final class ParticipantQueue {
     /** The cost of a write without its input bytes, which cost 1 each. Every replica applies and stores it. */
     public static final int WRITE_COST = 1_024;
 
+    /** An expected verdict is charged for its input beyond this. */
+    private static final int MAX_VERDICT_BYTES = 256;
+
     private static final int SHARD_READ_COST = WRITE_COST / 4;
     private static final int RECORD_COST = WRITE_COST / 16;
 
@@ -42,6 +45,9 @@ public final class ParticipantQueue {
     private static final long DECISION_BURST_NANOS = 3 * BURST_NANOS;
 
     private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
+
+    /** Bounds the burst of decisions that a participant can save up by leaving requests unanswered. */
+    private static final int MAX_EXPECTED_VERDICT_COUNT = 100_000;
 
     private static final int MAX_EVENT_STREAM_COUNT = 32;
 
@@ -89,6 +95,7 @@ public final class ParticipantQueue {
     private final AtomicLong unusableLinesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong settingsChangesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
+    private final AtomicInteger expectedVerdictCount = new AtomicInteger();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
     private final long nanosPerOperation;
@@ -115,11 +122,23 @@ public final class ParticipantQueue {
 
     /** Decides whether an operation starts now, and charges a write that does. A read is charged by {@link #chargeRead}. */
     public Outcome admitOperation(WorkClass workClass, int inputBytes, Source source) {
+        if (workClass == WorkClass.DECISION && expectedVerdictCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+            addCost(Math.max(0, inputBytes - MAX_VERDICT_BYTES));
+            return Outcome.ADMITTED;
+        }
         Outcome outcome = checkBacklog(workClass, source);
         if (outcome == Outcome.ADMITTED && workClass.isWrite()) {
             addCost(WRITE_COST + inputBytes);
         }
         return outcome;
+    }
+
+    /**
+     * Exempts one decision from the share for each approval request that this node has written to the participant's streams. The payers
+     * have been charged for those payments, which would expire if the payee's share delayed its verdicts.
+     */
+    public void expectVerdicts(int requestCount) {
+        expectedVerdictCount.updateAndGet(count -> Math.min(MAX_EXPECTED_VERDICT_COUNT, count + requestCount));
     }
 
     /** Decides like {@link #admitOperation}, but charges nothing. */

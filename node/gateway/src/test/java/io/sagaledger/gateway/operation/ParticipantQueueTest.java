@@ -53,6 +53,22 @@ class ParticipantQueueTest {
     }
 
     @Test
+    void admitsOneVerdictPerDeliveredRequestBeyondTheShareWithoutChargingIt() {
+        ParticipantQueue queue = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0).getQueue(FIRST_BANK);
+        queue.setRate(1_000.0 * ParticipantQueue.WRITE_COST);
+        admitUntil(Outcome.REFUSED, queue, WorkClass.DECISION, Source.STREAM);
+        queue.takeUsedCost();
+
+        queue.expectVerdicts(700);
+
+        assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.NEW_WRITE, Source.STREAM))
+                .isZero();
+        assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.DECISION, Source.STREAM))
+                .isEqualTo(700);
+        assertThat(queue.takeUsedCost()).isZero();
+    }
+
+    @Test
     void admitsTheOperatorsControlRequestsBeyondItsShare() {
         ParticipantQueue queue = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0).getQueue(Principal.OPERATOR);
         queue.setRate(1);

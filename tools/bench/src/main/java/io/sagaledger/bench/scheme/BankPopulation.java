@@ -23,7 +23,7 @@ public final class BankPopulation {
     private static final int DESCRIPTORS_PER_BANK = 15;
 
     /** The HTTP/1.1 requests and the posts that wait for a verdict. */
-    private static final double DESCRIPTORS_PER_PAYMENT_PER_SECOND = 0.3;
+    private static final double DESCRIPTORS_PER_PAYMENT_PER_SECOND = 0.35;
 
     private final List<Bank> banks = new ArrayList<>();
     private final List<Bank> ownBanks;
