@@ -3,11 +3,20 @@ package io.sagaledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.concurrent.EventExecutor;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.WorkClass;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +27,7 @@ class MemoryLimitTest extends GatewayTestBase {
     private static final long CAPACITY_BYTES = 8 << 20;
     private static final int PAYER_PARTICIPANT_ID = 1;
     private static final String PAGE_LINE = "{'op':'list_entries','id':1,'limit':1000}\n";
+    private static final String ACCOUNT_LINE = "{'op':'get_account','id':1}\n";
     /** How long a test looks for a request that must not start. A slow host can only hide a violation. */
     private static final long OBSERVATION_MILLIS = 300;
 
@@ -81,6 +91,58 @@ class MemoryLimitTest extends GatewayTestBase {
         backend.deferredResponses.take().run();
 
         assertThat(response.get().body()).contains("entries");
+    }
+
+    @Test
+    void refusesSmallBatchesWhileManyWaitAndThenRunsThose() throws Exception {
+        ParticipantQueue queue = gateway.getQueues().getQueue(PAYER_PARTICIPANT_ID);
+        queue.setRate(1);
+        queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.SINGLE_REQUEST);
+        HttpRequest request = buildRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", ACCOUNT_LINE)
+                .build();
+        List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+        while (responses.stream().noneMatch(CompletableFuture::isDone)) {
+            responses.add(client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+            Thread.sleep(responses.size() < 64 ? 0 : 50);
+        }
+
+        queue.setRate(Double.POSITIVE_INFINITY);
+
+        Map<Boolean, List<String>> bodiesByRefusal = responses.stream()
+                .map(CompletableFuture::join)
+                .collect(Collectors.partitioningBy(
+                        response -> response.statusCode() == 429,
+                        Collectors.mapping(HttpResponse::body, Collectors.toList())));
+        assertThat(bodiesByRefusal.get(true)).isNotEmpty().allMatch(body -> body.contains("small batches"));
+        assertThat(bodiesByRefusal.get(false))
+                .hasSizeGreaterThanOrEqualTo(64)
+                .allMatch(body -> body.contains("balance"));
+        assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void releasesTheBodyOfASmallBatchWhoseLinesHaveStarted() throws Exception {
+        backend.deferredRequests = _ -> true;
+        var response = client.sendAsync(
+                buildRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", ACCOUNT_LINE + " ".repeat(15_000))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        Runnable backendResponse = backend.deferredResponses.take();
+        long waitingBytes = getSettledReservedBytes();
+
+        backendResponse.run();
+
+        assertThat(response.get().body()).contains("balance");
+        // The connection's buffers remain. Those of this batch took 70 kB.
+        assertThat(waitingBytes - getSettledReservedBytes()).isLessThan(8_000);
+    }
+
+    private long getSettledReservedBytes() throws InterruptedException {
+        for (EventExecutor eventLoop : eventLoops) {
+            eventLoop.submit(() -> {}).sync();
+        }
+        return memoryBudget.getReservedBytes(PAYER_PARTICIPANT_ID);
     }
 
     @Test

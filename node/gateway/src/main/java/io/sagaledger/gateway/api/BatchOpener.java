@@ -8,6 +8,7 @@ import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.api.Field;
 
@@ -44,7 +45,12 @@ final class BatchOpener implements ExchangeListener {
         this.maxBufferedBytes = Math.min(
                 MAX_BUFFERED_BYTES,
                 Math.min(budget.getMaxCapacityBytes(), 2 * budget.getCapacityBytes()) / BUDGET_TO_BUFFER_RATIO);
-        this.memoryWaiter = new MemoryWaiter(context.eventLoop(), this::startBuffering);
+        ParticipantQueue queue =
+                context.gateway().queues().getQueue(request.credential().principal());
+        if (BatchStream.isSmallBatch(exchange.getHead())) {
+            queue.checkSmallBatchAllowed();
+        }
+        this.memoryWaiter = BatchStream.createMemoryWaiter(context, exchange.getHead(), queue, this::startBuffering);
     }
 
     static void openBatch(LoopContext context, ApiRequest request) {
@@ -76,6 +82,7 @@ final class BatchOpener implements ExchangeListener {
 
     private void startBuffering() {
         if (tryReserveContent(Math.max(0, exchange.getHead().contentLength()))) {
+            memoryWaiter.resetDelay();
             exchange.enlargeInputWindow();
             exchange.setListener(this);
         } else {

@@ -100,7 +100,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
         this.writer = new BatchResultWriter(exchange, context.output(), includeSteps);
         this.flush = context.flushQueue().createFlush(this::continueBatch);
-        this.memoryWaiter = new MemoryWaiter(context.eventLoop(), flush::scheduleFlush);
+        this.memoryWaiter = createMemoryWaiter(context, exchange.getHead(), queue, flush::scheduleFlush);
     }
 
     private static ParticipantQueue.Source selectSource(long contentLength) {
@@ -110,6 +110,16 @@ final class BatchStream implements ExchangeListener, OperationSource {
         return contentLength <= MAX_SMALL_BATCH_BYTES
                 ? ParticipantQueue.Source.SMALL_BATCH
                 : ParticipantQueue.Source.FILE;
+    }
+
+    static boolean isSmallBatch(RequestHead head) {
+        return selectSource(head.contentLength()) == ParticipantQueue.Source.SMALL_BATCH;
+    }
+
+    static MemoryWaiter createMemoryWaiter(
+            LoopContext context, RequestHead head, ParticipantQueue queue, Runnable retryAction) {
+        return new MemoryWaiter(
+                context.eventLoop(), retryAction, isSmallBatch(head) ? queue::addStalledBatches : _ -> {});
     }
 
     /** Returns the size of the buffers for a line, for the rest of its block, and for results. */
@@ -176,6 +186,11 @@ final class BatchStream implements ExchangeListener, OperationSource {
         writer.sendChunk();
         if (resultCount == lineCount && (revoked || (requestEnded && inputStarted))) {
             exchange.endStream();
+        } else if (inputStarted && requestEnded && source == ParticipantQueue.Source.SMALL_BATCH) {
+            // A bank can have thousands of these open while their payees' banks decide.
+            splitter.releaseBuffer();
+            currentBlock = Unpooled.EMPTY_BUFFER;
+            exchange.getMemory().releaseBodyBytes();
         } else if (inputStarted) {
             exchange.resumeReading();
         }

@@ -47,6 +47,16 @@ final class LineSplitter {
         }
     }
 
+    /** Frees the buffer after the last line. */
+    void releaseBuffer() {
+        if (dataEnd > 0) {
+            buffer = new byte[TRAILER_BYTES];
+            lineStart = 0;
+            lineEnd = 0;
+            dataEnd = 0;
+        }
+    }
+
     boolean isLineComplete() {
         return lineEnd < dataEnd;
     }

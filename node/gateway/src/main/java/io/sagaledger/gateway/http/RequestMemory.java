@@ -85,6 +85,15 @@ public final class RequestMemory {
         return true;
     }
 
+    /** Releases what an assigned request retains beyond its head and the objects that await its results. */
+    public void releaseBodyBytes() {
+        long byteCount = retainedBytes - headBytes - OVERHEAD_BYTES;
+        if (byteCount > 0) {
+            getReservation().releaseBytes(byteCount);
+            retainedBytes -= byteCount;
+        }
+    }
+
     /** Refuses a participant's response only if it exceeds what its operation reserved, and the request {@code hadNoEffect}. */
     boolean tryRetainResponse(long byteCount, boolean hadNoEffect) {
         if (reservation == null) {

@@ -49,6 +49,9 @@ public final class ParticipantQueue {
     /** Bounds the burst of decisions that a participant can save up by leaving requests unanswered. */
     private static final int MAX_EXPECTED_VERDICT_COUNT = 100_000;
 
+    /** Further small batches would take the memory that these need to run, and the participant would then finish nothing. */
+    private static final int MAX_STALLED_BATCH_COUNT = 64;
+
     private static final int MAX_EVENT_STREAM_COUNT = 32;
 
     /** Every shard logs a change of the settings, and after a recovery the cluster makes only 16 per second. */
@@ -96,6 +99,7 @@ public final class ParticipantQueue {
     private final AtomicLong settingsChangesEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicInteger expectedVerdictCount = new AtomicInteger();
+    private final AtomicInteger stalledBatchCount = new AtomicInteger();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
     private final long nanosPerOperation;
@@ -357,6 +361,21 @@ public final class ParticipantQueue {
 
     public int getOutstandingCount() {
         return operationCount.get();
+    }
+
+    /** Counts the small batches that have waited long for the participant's share or memory. */
+    public void addStalledBatches(int delta) {
+        stalledBatchCount.addAndGet(delta);
+    }
+
+    /** Throws a 429 if too many small batches are stalled. */
+    public void checkSmallBatchAllowed() {
+        if (stalledBatchCount.get() >= MAX_STALLED_BATCH_COUNT) {
+            throw ApiException.of(
+                    ErrorCode.OVERLOADED,
+                    "%d small batches of the caller already wait at this node; the request had no effect"
+                            .formatted(MAX_STALLED_BATCH_COUNT));
+        }
     }
 
     /** Admits an event stream, or throws a 429. */
