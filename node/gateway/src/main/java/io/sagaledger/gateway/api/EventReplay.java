@@ -35,6 +35,9 @@ final class EventReplay {
     private final ParticipantQueue queue;
     private final EventPositions positions;
 
+    /** Whether the stream had caught up before. Its participant's other work must not delay it for as long as an overload lasts. */
+    private final boolean hasLeftFeed;
+
     /** The shards of the stream's partition, in ascending order. */
     private final List<ShardReplay> shards;
 
@@ -57,7 +60,9 @@ final class EventReplay {
             EventStream stream,
             ParticipantQueue queue,
             EventPositions positions,
-            long[] endOffsets) {
+            long[] endOffsets,
+            boolean hasLeftFeed) {
+        this.hasLeftFeed = hasLeftFeed;
         this.context = context;
         this.stream = stream;
         this.subscription = stream.getSubscription();
@@ -259,7 +264,8 @@ final class EventReplay {
         boolean tryStartRead() {
             if (openReadCount >= queue.getMaxEventPageCount()
                     || (openReadCount > 0 && !stream.isMemoryPlentiful())
-                    || queue.checkBacklog(WorkClass.READ, source) != ParticipantQueue.Outcome.ADMITTED
+                    || queue.checkBacklog(WorkClass.READ, hasLeftFeed ? ParticipantQueue.Source.STREAM : source)
+                            != ParticipantQueue.Outcome.ADMITTED
                     || !reader.tryStartRead(limit ->
                             new ListEvents(shard, getOffset(), limit, confirmed, subscription.includesHolds))) {
                 return false;

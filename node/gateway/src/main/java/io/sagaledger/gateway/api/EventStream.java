@@ -53,7 +53,7 @@ final class EventStream implements ExchangeListener {
 
     /** Takes ownership of {@code start}. {@code end} has the confirmed ends of the shards. */
     void startStreaming(EventPositions start, EventPositions end) {
-        EventReplay firstReplay = new EventReplay(context, this, queue, start, end.offsets());
+        EventReplay firstReplay = new EventReplay(context, this, queue, start, end.offsets(), false);
         replay = firstReplay;
         router.addStream(this, end);
         exchange.setListener(this);
@@ -121,7 +121,7 @@ final class EventStream implements ExchangeListener {
         }
         long byteCount = EventPageReader.estimateBytes(transfers);
         if (isRevoked() || !tryAdmitFeedEvents(transfers.size(), byteCount)) {
-            replay = new EventReplay(context, this, queue, previousPositions.copy(), previousPositions.offsets());
+            replay = new EventReplay(context, this, queue, previousPositions.copy(), previousPositions.offsets(), true);
             router.setReplaying(this, true);
             endIfRevoked();
             return;
