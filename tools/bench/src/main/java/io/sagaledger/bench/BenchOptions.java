@@ -55,6 +55,10 @@ final class BenchOptions {
     private static final long MIN_HEAP_BYTES_PER_ACCOUNT = 128;
 
     private static final long HEAP_BYTES_PER_SAGA_PER_SECOND = 20 << 10;
+    /** A payment of {@code scheme} stays in flight six times as long, and one site's gateways hold half of them. */
+    private static final long HEAP_BYTES_PER_PAYMENT_PER_SECOND = 56 << 10;
+
+    private static final long HEAP_BYTES_PER_BANK = 512 << 10;
     /** At this rate, the heaps of 15 nodes with 40 M accounts take half of a host with 125 GiB. */
     private static final int MAX_SIZED_RATE = 330_000;
 
@@ -517,8 +521,11 @@ final class BenchOptions {
         if (workload == null) {
             return 0;
         }
+        long rate = (long) Math.min(getMaxRate(workload), MAX_SIZED_RATE);
         long siteBytes = accountCount * HEAP_BYTES_PER_ACCOUNT
-                + ((long) Math.min(getMaxRate(workload), MAX_SIZED_RATE)) * HEAP_BYTES_PER_SAGA_PER_SECOND;
+                + (workload == Workload.SCHEME
+                        ? rate * HEAP_BYTES_PER_PAYMENT_PER_SECOND + getParticipantCount() * HEAP_BYTES_PER_BANK
+                        : rate * HEAP_BYTES_PER_SAGA_PER_SECOND);
         long minSiteBytes = accountCount * MIN_HEAP_BYTES_PER_ACCOUNT;
         return BASE_HEAP_MEBIBYTES + ((Math.max(siteBytes, minSiteBytes) / nodesPerSite) >> 20);
     }

@@ -48,10 +48,12 @@ final class CacheTrainer {
     private static void runWorkloads(LocalCluster cluster) throws IOException {
         int rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
         List<String> workloads = List.of(
-                "--workload=peak --duration-s=24 --burst-factor=3 --burst-period-ms=3000 --rate=" + rate
+                "--workload=peak --participants=2 --duration-s=24 --burst-factor=3 --burst-period-ms=3000 --rate="
+                        + rate
                         + " --fault=9.5:pause:s2 --fault=13:resume:s2 --fault=18.5:pause:s4 --fault=22:resume:s4",
-                "--workload=storm --duration-s=12 --no-faults --rate=" + rate / 2,
-                "--workload=peak --duration-s=24 --protocol=http2 --payer-skew=1 --rate=" + rate / 10);
+                "--workload=storm --participants=2 --duration-s=12 --no-faults --rate=" + rate / 2,
+                "--workload=peak --participants=2 --duration-s=24 --protocol=http2 --payer-skew=1 --rate=" + rate / 10,
+                "--workload=scheme --participants=20 --duration-s=22 --rate=" + rate / 10);
         var runs = new ArrayList<CompletableFuture<String>>();
         for (String workload : workloads) {
             int runIndex = runs.size();
@@ -73,7 +75,6 @@ final class CacheTrainer {
                 "--output=" + cluster.getDirectory().resolve("report-%s.json".formatted(runIndex)),
                 "--first-account=" + (1 + runIndex * ACCOUNT_COUNT),
                 "--accounts=" + ACCOUNT_COUNT,
-                "--participants=2",
                 "--warmup-s=0",
                 "--check-fraction=0.02"));
         var output = new StringWriter();
