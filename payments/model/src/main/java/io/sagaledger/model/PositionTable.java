@@ -126,7 +126,9 @@ public final class PositionTable {
             return copyRows();
         }
         LongArrayList copy = new LongArrayList();
-        for (long currencyNumber : currencyNumbers.toArray()) {
+        // The set's own order differs between instances.
+        for (long currencyNumber :
+                Arrays.stream(currencyNumbers.toArray()).sorted().toArray()) {
             int offset = offsetsByKey.getOrDefault(toKey(participantId, currencyNumber), -1);
             if (offset >= 0) {
                 copy.add(rows.buffer, offset, columnCount);
