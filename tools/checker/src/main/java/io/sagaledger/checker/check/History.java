@@ -15,6 +15,7 @@ import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.SiteFault;
 import io.sagaledger.checker.history.StreamDelivery;
 import io.sagaledger.checker.history.Transfer;
+import io.sagaledger.checker.history.WindowStatement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class History {
     final List<FaultInterval> faults;
     final List<SiteFault> siteFaults;
     final List<RunFailure> failures;
+    final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
     private final Map<ScopedKey, List<Call>> attemptsByKey;
@@ -69,6 +71,7 @@ final class History {
                 .toList();
         siteFaults = selectEvents(events, SiteFault.class).toList();
         failures = selectEvents(events, RunFailure.class).toList();
+        windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())
                 .flatMap(call -> call.request().listCreatedKeys().stream().map(key -> Map.entry(key, call)))

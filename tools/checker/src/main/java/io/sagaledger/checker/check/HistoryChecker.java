@@ -16,6 +16,7 @@ public final class HistoryChecker {
             new IdempotencyCheck(),
             new EntryOrderCheck(),
             new FaultIsolationCheck(),
+            new WindowCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),

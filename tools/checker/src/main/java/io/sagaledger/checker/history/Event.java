@@ -14,6 +14,15 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(FaultInterval.class),
     @JsonSubTypes.Type(SiteFault.class),
     @JsonSubTypes.Type(RunFailure.class),
+    @JsonSubTypes.Type(WindowStatement.class),
 })
 public sealed interface Event
-        permits Setup, Call, CreditRace, ApprovalCall, StreamDelivery, FaultInterval, SiteFault, RunFailure {}
+        permits Setup,
+                Call,
+                CreditRace,
+                ApprovalCall,
+                StreamDelivery,
+                FaultInterval,
+                SiteFault,
+                RunFailure,
+                WindowStatement {}

@@ -113,19 +113,23 @@ final class Provisioner {
                 .orElseThrow(() -> new IOException("found no unused currency from QMA to QZZ"));
     }
 
-    private String getParticipantName(Caller caller) {
+    String getParticipantName(Caller caller) {
         return "verify-%d-%s".formatted(firstAccount, caller);
     }
 
     JsonNode sendRequest(String method, String path, Map<String, Object> fields)
+            throws IOException, InterruptedException {
+        return sendRequest(Caller.OPERATOR, method, path, fields);
+    }
+
+    JsonNode sendRequest(Caller caller, String method, String path, Map<String, Object> fields)
             throws IOException, InterruptedException {
         String body = fields.isEmpty() ? "" : Json.MAPPER.writeValueAsString(fields);
         String lastError = "";
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
             try {
                 HttpResponse<String> response = api.sendRequest(
-                        api.createRequest(api.chooseNode(random), Caller.OPERATOR, method, path, body),
-                        HttpApi.REQUEST_TIMEOUT);
+                        api.createRequest(api.chooseNode(random), caller, method, path, body), HttpApi.REQUEST_TIMEOUT);
                 boolean alreadyDeleted = attempt > 0 && method.equals("DELETE") && response.statusCode() == 404;
                 if (response.statusCode() == 200 || alreadyDeleted) {
                     return Json.MAPPER.readTree(response.body());

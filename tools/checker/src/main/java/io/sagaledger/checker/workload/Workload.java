@@ -57,6 +57,7 @@ public final class Workload {
                 provisioner.setDelivery(true);
                 puller.startStreams();
             }
+            var windows = new WindowCloser(provisioner, history, new Random(options.seed()));
             Setup setup = provisioner.createAccounts(options.seed(), options.outageAllowanceSeconds());
             history.appendEvent(setup);
             List<EventFollower> followers = Stream.of(Caller.PLAIN_BANK, Caller.APPROVING_BANK)
@@ -66,13 +67,17 @@ public final class Workload {
                     api, history, new Random(random.nextLong()), setup.selectClosedPayee() + 1, endpoint);
             racer.createAccounts(provisioner);
             readEventsToEnd(followers);
-            runClients(setup, followers, racer, faults, provisioner);
+            try (TaskGroup tasks = new TaskGroup(history)) {
+                tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
+                runClients(setup, followers, racer, faults, provisioner);
+            }
             if (options.delivery() != WorkloadOptions.Delivery.PUSH && puller.getMessageCount() == 0) {
                 history.appendEvent(new RunFailure("the approving bank pulled no message"));
             }
             waitUntilNothingIsHeld(setup);
             endpoint.awaitOutcomeNotices();
             readFinalState(setup);
+            windows.recordStatements();
             provisioner.createAccount(
                     setup.selectMissingPayee(), setup.closedGroup().currency(), 0);
             readTransfersAsPayee(setup.selectMissingPayee());

@@ -96,6 +96,9 @@ public final class HistoryChecker {
         client.executeAll(node, GroupChecker.createOutcomeReads(ledger.transfers()), Response.class);
         readPositions();
         client.awaitAllResponses().forEach(PositionChecker::checkZeroSum);
+        var windows = new WindowChecker(cluster, client);
+        windows.checkTotals(ledger.transfers());
+        windows.checkRecoveryMarks();
         LossChecker.listRepeatedCredits(ledger, client.getCompletionMillisById())
                 .forEach(id -> cluster.getTrace().recordEvent(TraceEvent.CREDIT_LOST, id));
         audit.losses()
@@ -155,6 +158,10 @@ public final class HistoryChecker {
         var positions = new PositionChecker(ledger, observations, writes);
         operations.forEach(positions::checkPositions);
         positions.checkFinalPositions(readPositions());
+        var windows = new WindowChecker(cluster, client);
+        windows.checkTotals(ledger.getTransfers());
+        windows.checkRecoveryMarks();
+        windows.checkStamps(ledger, client.awaitAllResponses(), observations, writes);
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new ApprovalChecker(cluster, ledger, writes, participants).checkApprovals();
     }

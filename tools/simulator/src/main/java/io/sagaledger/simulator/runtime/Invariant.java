@@ -2,7 +2,7 @@ package io.sagaledger.simulator.runtime;
 
 import org.jspecify.annotations.Nullable;
 
-/** The properties that the simulation checks. P1 to P9 are the product's promises. */
+/** The properties that the simulation checks. Those with a number are the product's promises. */
 public enum Invariant {
     P1_DURABILITY,
     P2_ONE_OUTCOME,
@@ -13,6 +13,7 @@ public enum Invariant {
     P7_LEASE,
     P8_IDEMPOTENCY,
     P9_ENTRY_ORDER,
+    P13_WINDOWS,
     ONE_ENTRY_PER_INDEX,
     SYNCED_BEFORE_COMMIT,
     EQUAL_STATE_HASHES,

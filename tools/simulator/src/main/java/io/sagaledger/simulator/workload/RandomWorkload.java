@@ -95,6 +95,9 @@ public final class RandomWorkload {
         client.repeatTask(intervalNanos, this::submitNextRequest);
         client.repeatTask(SECOND, chain::startBurst);
         client.repeatTask(
+                2 * SECOND,
+                new WindowWorkload(client, cluster.getTopology().sharding().shardCount())::startClose);
+        client.repeatTask(
                 Randoms.generateLogUniform(random, MIN_RACE_INTERVAL_NANOS, MAX_RACE_INTERVAL_NANOS),
                 new CreditRaces(client, fixture, generator, random.split(), cluster.getCommitNanos())::startRace);
     }
