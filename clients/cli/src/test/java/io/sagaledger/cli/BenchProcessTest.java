@@ -43,6 +43,16 @@ class BenchProcessTest {
         assertThat(report.at("/faults/0/action").asText()).isEqualTo("pause");
     }
 
+    @Test
+    void closesAndExportsWindowsUnderPeak() throws IOException {
+        JsonNode windows = runBench("--workload peak --close-windows-s 2", 0).path("windows");
+
+        assertThat(windows.path("exported_window_count").asInt())
+                .isEqualTo(windows.path("closed_count").asInt())
+                .isGreaterThan(1);
+        assertThat(windows.path("exported_payment_count").asInt()).isGreaterThan(200);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"loss=5", "bandwidth=0.3"})
     void answersEveryRequestCorrectlyOverBadLinks(String action) throws IOException {

@@ -213,6 +213,13 @@ final class BenchOptions {
     boolean followEvents;
 
     @Option(
+            names = "--close-windows-s",
+            paramLabel = "S",
+            description = "Closes a settlement window every S seconds, and checks the totals against the exports.")
+    @Nullable
+    Integer windowSeconds;
+
+    @Option(
             names = "--preload-keys",
             paramLabel = "N",
             description = "Runs the load, adds N transfers at the maximum rate, and runs the load again.")
@@ -488,6 +495,7 @@ final class BenchOptions {
         checkRange("--retry-storm", overloadRetryCount, 0, Integer.MAX_VALUE);
         checkRange("--preload-keys", preloadKeyCount, 0, MAX_PRELOAD_KEY_COUNT);
         checkRange("--check-fraction", checkFraction, 0, 1);
+        checkRange("--close-windows-s", Objects.requireNonNullElse(windowSeconds, 1), 1, MAX_SECONDS);
         checkRange("--approval-port", approvalPort, 0, MAX_PORT - (scheme ? 0 : getParticipantCount()));
     }
 

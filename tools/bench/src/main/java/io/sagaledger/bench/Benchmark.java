@@ -6,6 +6,7 @@ import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.ExpectedBalances;
 import io.sagaledger.bench.check.FinalCheck;
 import io.sagaledger.bench.check.LedgerChecker;
+import io.sagaledger.bench.check.WindowCloser;
 import io.sagaledger.bench.client.ClientContext;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.client.Operation;
@@ -208,7 +209,14 @@ final class Benchmark {
                     environment.admin().getLatestEventCursor(), Instant.now().plusSeconds(settings.warmupS()));
         }
         stages.startStage("load", "Running " + scenario.getName());
-        LoadReport load = createLoadRun(environment).runLoad(driver, faults, resources);
+        LoadReport load;
+        WindowCloser.Summary windowSummary;
+        try (WindowCloser windows = options.windowSeconds == null
+                ? null
+                : new WindowCloser(environment.cluster(), Duration.ofSeconds(options.windowSeconds), violationLog)) {
+            load = createLoadRun(environment).runLoad(driver, faults, resources);
+            windowSummary = windows == null ? null : checkWindows(windows);
+        }
         EventFollower.Summary eventSummary = events == null ? null : events.stopFollowing(EVENT_CATCH_UP_TIMEOUT);
         FinalCheck.Summary checks = runFinalCheck(environment, driver, events);
         int descriptorPercent = resources.getPeakDescriptorPercent();
@@ -240,6 +248,7 @@ final class Benchmark {
                 load.flood(),
                 disk,
                 eventSummary,
+                windowSummary,
                 preload,
                 ratesBeforePreload,
                 stages.finishStage(),
@@ -296,6 +305,16 @@ final class Benchmark {
             violationLog.addViolation("the final check did not finish: " + exception.getMessage());
         }
         return check.getSummary();
+    }
+
+    private WindowCloser.@Nullable Summary checkWindows(WindowCloser windows) throws InterruptedException {
+        stages.startStage("check_windows", "Checking the windows");
+        try {
+            return windows.checkWindows(options.checkFraction);
+        } catch (IOException exception) {
+            violationLog.addViolation("the check of the windows did not finish: " + exception.getMessage());
+            return null;
+        }
     }
 
     private RunSettings createSettings() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.FinalCheck;
+import io.sagaledger.bench.check.WindowCloser;
 import io.sagaledger.bench.timing.TimeTable;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public record Report(
         @Nullable FloodReport flood,
         @Nullable DiskReport disk,
         EventFollower.@Nullable Summary events,
+        WindowCloser.@Nullable Summary windows,
         @Nullable PreloadReport preload,
         List<RateReport> ratesBeforePreload,
         Map<String, Double> stageSeconds,

@@ -1,5 +1,6 @@
 package io.sagaledger.bench.report;
 
+import io.sagaledger.bench.check.WindowCloser;
 import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.Takeover;
@@ -50,6 +51,16 @@ public final class SummaryPrinter {
                     "Events: %,d received, lag p99 %s ms",
                     report.events().eventCount(),
                     LatencySummary.formatMillis(report.events().lagMs().p99()));
+        }
+        WindowCloser.Summary windows = report.windows();
+        if (windows != null) {
+            printLine(
+                    "Windows: %,d closed, in %s ms (p50) and at most %s ms; %,d exported with %,d payments",
+                    windows.closedCount(),
+                    LatencySummary.formatMillis(windows.closeMs().p50()),
+                    LatencySummary.formatMillis(windows.closeMs().max()),
+                    windows.exportedWindowCount(),
+                    windows.exportedPaymentCount());
         }
         if (!report.missCauses().isEmpty()) {
             printLine("Miss causes, warm-up included: %s", report.missCauses());
