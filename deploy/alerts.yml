@@ -48,6 +48,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A hold of shard {{ $labels.shard }} is open more than 10 seconds after its deadline"
+      - alert: SagaledgerWindowStuck
+        # The minimum ignores a replica that is behind.
+        expr: min(sagaledger_window_closing_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A settlement window has been closing for more than 30 seconds"
       - alert: SagaledgerShardUnowned
         # The range keeps the shards whose replicas are all dead. SagaledgerClusterDown covers the death of every node.
         expr: >

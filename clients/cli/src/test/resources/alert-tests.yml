@@ -65,6 +65,16 @@ tests:
         eval_time: 10m
         exp_samples: []
       - {expr: *SagaStuck, eval_time: 10m10s, exp_samples: [{labels: '{shard="1"}', value: 1}]}
+  - name: a window does not close, and earlier seems so only on a lagging replica
+    interval: 10s
+    input_series:
+      - {series: 'sagaledger_window_closing_seconds{instance="a", shard="5"}', values: 0x60 45x120}
+      - {series: 'sagaledger_window_closing_seconds{instance="b", shard="5"}', values: 99x180}
+    promql_expr_test:
+      - expr: &WindowStuck count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerWindowStuck", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *WindowStuck, eval_time: 10m10s, exp_samples: [{labels: '{}', value: 1}]}
   - name: a saga is stuck while no replica serves
     interval: 10s
     input_series:

@@ -17,6 +17,7 @@ import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
 import io.sagaledger.cli.api.TransferGroupCommand;
+import io.sagaledger.cli.api.WindowCommand;
 import io.sagaledger.cli.backup.ArchiveCommand;
 import io.sagaledger.cli.backup.BackupCommand;
 import io.sagaledger.cli.backup.RestoreCommand;
@@ -54,6 +55,7 @@ public final class Main {
             ParticipantCommand.class,
             MessagesCommand.class,
             PositionsCommand.class,
+            WindowCommand.class,
             CurrencyCommand.class,
             OperatorCommand.class,
             FeeCommand.class,

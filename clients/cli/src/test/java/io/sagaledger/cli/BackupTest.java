@@ -15,6 +15,7 @@ import io.sagaledger.client.NewTransferGroup;
 import io.sagaledger.client.OperatorToken;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
+import io.sagaledger.client.Window;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.FileTrees;
@@ -99,6 +100,7 @@ class BackupTest {
     private NodeConfig sourceConfig;
     private List<Transfer> acknowledgedBeforeBackup;
     private Transfer approvingHold;
+    private Window closedWindow;
     private JsonNode participants;
     private JsonNode fees;
     private String participantToken;
@@ -133,6 +135,9 @@ class BackupTest {
                 .get()
                 .token();
         cursorBeforeBackup = readCurrentCursor();
+        submitted.add(new NewTransfer("first-window", 1, 2, AMOUNT));
+        client.createTransfer(submitted.element()).get();
+        closedWindow = client.closeWindow(1).get();
         backUpUnderLoad();
         client.createTransfer(new NewTransfer("after-backup", 1, 2, AMOUNT)).get();
         cursorAfterBackup = readCurrentCursor();
@@ -177,6 +182,23 @@ class BackupTest {
         } finally {
             cluster.getFaults().resumeNodes(sites);
         }
+    }
+
+    @Test
+    void keepsTheClosedWindowAndMarksTheOpenOne(@TempDir Path directory) throws Exception {
+        assertThat(client.getWindow(1, null).get()).isEqualTo(closedWindow);
+
+        Window restored = client.closeWindow(2).get();
+
+        assertThat(client.listWindows(3, null).get().windows())
+                .extracting(Window::recovered)
+                .containsExactly(false, true, false);
+        String export = new ExportFiles(cluster.getDirectory(), directory).exportTable("window.csv", "--window=2");
+        assertThat(ExportFiles.queryRows(
+                        "SELECT count(*) FROM %s WHERE payer IS NOT NULL AND payee IS NOT NULL".formatted(export)))
+                .containsExactly(Long.toString(restored.positions().stream()
+                        .mapToLong(Window.Position::sentCount)
+                        .sum()));
     }
 
     @Test

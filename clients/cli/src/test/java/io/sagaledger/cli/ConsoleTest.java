@@ -122,6 +122,31 @@ class ConsoleTest {
     }
 
     @Test
+    void showsThePositionsOfAClosedWindow() throws IOException {
+        client.putParticipant("console-window").join();
+        client.createAccount(new NewAccount(3095, "BND", "console-window", 1_000, null))
+                .join();
+        client.createAccount(new NewAccount(3096, "BND", 0)).join();
+        // Other tests share the cluster, and their payments could fill the table.
+        client.closeWindow(
+                        client.listWindows(1, null).join().windows().getFirst().id())
+                .join();
+        Transfer transfer = client.createTransfer(new NewTransfer("window", 3095, 3096, 250))
+                .join();
+        int id = transfer.window();
+        client.closeWindow(id).join();
+        signIn();
+
+        browser.waitForText("#windows tbody", "^%dopen.*––%dclosed".formatted(id + 1, id));
+        browser.findElement("#windows button").sendKeys(Keys.ENTER);
+        browser.waitForText(
+                "#window-positions",
+                "Window %d: 2 of 2.*console-windowBND 2.50BND 0.00BND −2.50BND 0.0010".formatted(id));
+        submitSearch(transfer.id());
+        browser.waitForText("#result dl", "Window" + id);
+    }
+
+    @Test
     void showsTransferStepsAndKeepsMarkupAsText() throws IOException {
         String key = "<b>a&b</b> #1";
         Transfer transfer = client.createTransfer(new NewTransfer(key, 3000, 3001, 5, null, "<i>rent</i>")

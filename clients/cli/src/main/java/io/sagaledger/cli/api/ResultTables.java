@@ -138,6 +138,7 @@ public final class ResultTables {
         fields.put("reason_code", transfer.reasonCode());
         fields.put("refunded_amount", Objects.equals(transfer.refundedAmount(), 0L) ? null : transfer.refundedAmount());
         fields.put("refund_of", transfer.refundOf());
+        fields.put("window", transfer.window());
         fields.put("voidable", transfer.voidable() ? "true" : null);
         fields.put("reference", transfer.reference());
         transfer.metadata().forEach((key, value) -> fields.put("metadata." + key, value));

@@ -7,6 +7,7 @@ import io.sagaledger.client.ExportPage;
 import io.sagaledger.client.ExportQuery;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.TimeRange;
+import io.sagaledger.client.Window;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -69,6 +70,12 @@ public final class ExportCommand implements Callable<Integer> {
     private @Nullable Long accountId;
 
     @Option(
+            names = "--window",
+            paramLabel = "ID",
+            description = "Only the transfers or entries of this settlement window.")
+    private @Nullable Integer windowId;
+
+    @Option(
             names = "--details",
             description =
                     "Add the counterparty, fee and reference to entries, which is slower. Entries of an --account always have them.")
@@ -92,6 +99,7 @@ public final class ExportCommand implements Callable<Integer> {
         try (var file = new PartialFile(output);
                 var nodes = new NodePool(connection.createConfig(), threadCount)) {
             Account account = findAccount(nodes);
+            checkWindow(nodes);
             String totals = switch (content) {
                 case TRANSFERS ->
                     writeFile(
@@ -130,6 +138,9 @@ public final class ExportCommand implements Callable<Integer> {
         if (content == Content.BALANCES && (range.from() != null || accountId != null || allowsTruncated)) {
             throw new IllegalArgumentException("--type=balances takes none of --from, --account and --allow-truncated");
         }
+        if (windowId != null && (content == Content.BALANCES || (content == Content.ENTRIES && accountId != null))) {
+            throw new IllegalArgumentException("--window needs --type=transfers, or --type=entries without --account");
+        }
         if (participant != null && participant.isEmpty()) {
             throw new IllegalArgumentException("--participant must not be empty");
         }
@@ -138,6 +149,16 @@ public final class ExportCommand implements Callable<Integer> {
         }
         if (range.to() != null && range.to().isAfter(Instant.now())) {
             System.err.printf("warning: --to=%s is in the future, so the export ends at the present%n", range.to());
+        }
+    }
+
+    /** Fails if the window does not exist, for which every shard would export nothing. */
+    private void checkWindow(NodePool nodes) throws IOException, InterruptedException {
+        if (windowId != null) {
+            int id = windowId;
+            if (nodes.executeRead(client -> client.getWindow(id, participant)).state() != Window.State.CLOSED) {
+                System.err.printf("warning: --window=%d is not closed, so it can get further rows%n", id);
+            }
         }
     }
 
@@ -164,7 +185,7 @@ public final class ExportCommand implements Callable<Integer> {
                 this::checkTruncation,
                 threadCount,
                 (client, shard, limit, cursor) ->
-                        read.apply(client, new ExportQuery(shard, range, participant, limit, cursor)),
+                        read.apply(client, new ExportQuery(shard, range, participant, limit, cursor, windowId)),
                 rowGetter);
     }
 

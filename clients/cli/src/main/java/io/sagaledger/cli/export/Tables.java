@@ -44,9 +44,10 @@ final class Tables {
             ofTransfer("metadata", JSON, Tables::formatMetadata),
             ofTransfer("refund_of", IDENTIFIER, Transfer::refundOf),
             ofTransfer("group_id", IDENTIFIER, Transfer::groupId),
-            ofTransfer("leg", INTEGER, Transfer::leg));
+            ofTransfer("leg", INTEGER, Transfer::leg),
+            ofTransfer("window", INTEGER, Transfer::window));
 
-    static final List<Column<EntryRow>> ENTRIES = List.of(
+    private static final List<Column<EntryRow>> FIRST_ENTRY_COLUMNS = List.of(
             new Column<>("account", INTEGER, EntryRow::account),
             new Column<>("participant", USER_TEXT, EntryRow::participant),
             new Column<>("currency", IDENTIFIER, EntryRow::currency),
@@ -58,12 +59,18 @@ final class Tables {
             ofEntry("held", INTEGER, EntryPage.Entry::held),
             ofEntry("transfer_id", IDENTIFIER, EntryPage.Entry::transferId));
 
+    private static final Column<EntryRow> ENTRY_WINDOW = ofEntry("window", INTEGER, EntryPage.Entry::window);
+
+    static final List<Column<EntryRow>> ENTRIES =
+            Stream.concat(FIRST_ENTRY_COLUMNS.stream(), Stream.of(ENTRY_WINDOW)).toList();
+
     static final List<Column<EntryRow>> DETAILED_ENTRIES = Stream.concat(
-                    ENTRIES.stream(),
+                    FIRST_ENTRY_COLUMNS.stream(),
                     Stream.of(
                             ofEntry("counterparty", INTEGER, EntryPage.Entry::counterparty),
                             ofEntry("fee", INTEGER, EntryPage.Entry::fee),
-                            ofEntry("reference", USER_TEXT, EntryPage.Entry::reference)))
+                            ofEntry("reference", USER_TEXT, EntryPage.Entry::reference),
+                            ENTRY_WINDOW))
             .toList();
 
     static final List<Column<BalanceRow>> BALANCES = List.of(

@@ -44,7 +44,8 @@ public final class ConsoleRoutes {
             "plots",
             "search",
             "sites",
-            "transfer");
+            "transfer",
+            "windows");
 
     private ConsoleRoutes() {}
 

@@ -9,6 +9,7 @@ import io.sagaledger.server.health.HealthMonitor;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The metrics that have one series per local replica. */
@@ -34,6 +35,11 @@ public final class ReplicaMetrics {
                 "shard_serving", "1 if the replica is current and answers clients", status -> status.serving() ? 1 : 0);
         addGauge("shard_recovering", "1 while the replica recovers from peers", status -> status.recovering() ? 1 : 0);
         registerSagas();
+        addControlGauge("window_open", "Id of the open settlement window", SagaStatistics::openWindow);
+        addControlGauge(
+                "window_closing_seconds",
+                "Time since the cutoff of the oldest settlement window that is closing",
+                statistics -> getSecondsSince(statistics.closingSinceMillis()));
     }
 
     private void registerSagas() {
@@ -85,12 +91,26 @@ public final class ReplicaMetrics {
         registry.addLabelledGauge(name, help, () -> collectValues(value));
     }
 
+    /** Only the control shard lists the windows. */
+    private void addControlGauge(String name, String help, Function<SagaStatistics, Number> value) {
+        registry.addLabelledGauge(
+                name,
+                help,
+                () -> collectValues(
+                        status -> SagaStatistics.of(status).openWindow() > 0, value.compose(SagaStatistics::of)));
+    }
+
     private void addCounter(String name, String help, Function<ShardStatus, Number> value) {
         registry.addLabelledCounter(name, help, () -> collectValues(value));
     }
 
     private Map<Labels, Number> collectValues(Function<ShardStatus, Number> value) {
+        return collectValues(_ -> true, value);
+    }
+
+    private Map<Labels, Number> collectValues(Predicate<ShardStatus> filter, Function<ShardStatus, Number> value) {
         return health.getReplicaStatuses().stream()
+                .filter(filter)
                 .collect(Collectors.toMap(status -> Labels.of("shard", Integer.toString(status.shard())), value));
     }
 }

@@ -14,7 +14,7 @@
  * @typedef {{name: string, site: string, epoch: number, time: string}} Step
  * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
- *   deadline: string, reference?: string, refund_of?: string, group_id?: string, leg?: number,
+ *   deadline: string, reference?: string, refund_of?: string, group_id?: string, leg?: number, window?: number,
  *   payer_participant: string | null, payee_participant: string | null, refunded_amount: number | null,
  *   reason_code: string | null, metadata?: Record<string, string>, voidable?: boolean, steps: Step[]}} Transfer
  * @typedef {{id: string, state: string, reason: string | null, failed_leg: number | null,
@@ -30,6 +30,10 @@
  * @typedef {{name: string, delivery: "push" | "pull" | "none", streams: number,
  *   state: "available" | "signed off" | "unreachable" | "suspended", totals: Record<string, number>}} Participant
  * @typedef {{nodes: string[], participants: Participant[]}} ParticipantList
+ * @typedef {{id: number, state: "open" | "closing" | "closed", opened_at: string, cutoff_at: string | null,
+ *   closed_at: string | null, recovered: boolean, positions?: {participant: string | null, currency: string,
+ *   sent: number, received: number, fees: number, net: number, sent_count: number,
+ *   received_count: number}[]}} SettlementWindow
  * @typedef {{now_ms: number, incidents: Incident[]}} Timeline
  * @typedef {{control_shard: number, nodes: {id: string, host: string, api_port: number}[]}} ClusterMap
  */

@@ -11,9 +11,11 @@ import { refreshParticipants, renderParticipants } from "./participants.js";
 import { renderPlots } from "./plots.js";
 import { runSearch } from "./search.js";
 import { renderSites, renderStaleStatus } from "./sites.js";
+import { refreshWindows } from "./windows.js";
 
 const STATUS_INTERVAL_MILLIS = 500;
 const PARTICIPANTS_INTERVAL_MILLIS = 2000;
+const WINDOWS_INTERVAL_MILLIS = 2000;
 const AUDIT_INTERVAL_MILLIS = 5000;
 const CLUSTER_MAP_INTERVAL_MILLIS = 10_000;
 const STALE_TIMEOUT_MILLIS = 1500;
@@ -108,6 +110,7 @@ async function signIn() {
   startPolling(refreshStatus, STATUS_INTERVAL_MILLIS);
   startPolling(refreshClusterMap, CLUSTER_MAP_INTERVAL_MILLIS);
   startPolling(refreshParticipants, PARTICIPANTS_INTERVAL_MILLIS);
+  startPolling(refreshWindows, WINDOWS_INTERVAL_MILLIS);
   startPolling(refreshAudit, AUDIT_INTERVAL_MILLIS);
 }
 

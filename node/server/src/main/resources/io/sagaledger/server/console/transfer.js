@@ -70,6 +70,7 @@ export function createTransferDetails(transfer) {
       Key: transfer.key ?? UNKNOWN_VALUE,
       ...(transfer.reference === undefined ? {} : { Reference: transfer.reference }),
       ...(transfer.reason_code ? { "Reason code": transfer.reason_code } : {}),
+      ...(transfer.window === undefined ? {} : { Window: String(transfer.window) }),
       ...(transfer.voidable ? { Voidable: "yes" } : {}),
     }),
     createStepTable(transfer.steps),
