@@ -5,6 +5,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.replica.routing.ClientSink;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,8 @@ public interface Backend {
     Response.Problem OVERLOADED =
             new Response.Problem(ErrorCode.OVERLOADED, "The site is overloaded. The request had no effect.");
 
-    /** Returns a new channel whose callbacks run on {@code eventLoop}. Called once per event loop, at the start. */
-    RequestChannel openChannel(Executor eventLoop);
+    /** Returns a new channel whose responses {@code receiver} gets on {@code eventLoop}. Called once per event loop, at the start. */
+    RequestChannel openChannel(Executor eventLoop, ClientSink receiver);
 
     /** Returns the newest settings that this node has applied. Called for every request. */
     Settings getSettings();

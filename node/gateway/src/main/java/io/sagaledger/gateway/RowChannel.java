@@ -2,8 +2,11 @@ package io.sagaledger.gateway;
 
 import io.sagaledger.replica.machine.RequestRow;
 
-/** The part of a {@link RequestChannel} that carries request rows. */
+/** Takes request rows. The row of a rare operation has its encoding as the tail. */
 public interface RowChannel {
-    /** Like {@link RequestChannel#submitRequest}, but the channel's receiver gets the response, with {@code requestId}. */
+    /**
+     * Routes {@code request} to its shard, with failover and a timeout. The channel's receiver gets exactly one response with
+     * {@code requestId}, on the event loop, and never during this call.
+     */
     void submitRow(RequestRow request, long requestId);
 }

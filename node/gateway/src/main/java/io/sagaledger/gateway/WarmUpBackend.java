@@ -15,8 +15,11 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.routing.ClientSink;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -27,8 +30,12 @@ final class WarmUpBackend implements Backend {
             .withParticipant(new Settings.Participant(2, "payee", null, ""));
 
     @Override
-    public RequestChannel openChannel(Executor eventLoop) {
-        return (_, request, callback) -> eventLoop.execute(() -> callback.accept(executeRequest(request)));
+    public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
+        return (row, requestId) -> {
+            var response = new ResponseRow();
+            ResponseCodec.tryEncodeRow(executeRequest((Request) row.decodeRequest(RequestFormat.INSTANCE)), response);
+            eventLoop.execute(() -> receiver.sendRow(requestId, response));
+        };
     }
 
     private static Response executeRequest(Request request) {

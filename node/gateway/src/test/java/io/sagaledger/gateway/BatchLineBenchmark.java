@@ -11,14 +11,12 @@ import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferResponseRow;
-import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.ClientSink;
 import java.lang.management.ManagementFactory;
@@ -28,7 +26,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * Prints the gateway's CPU time and allocation per batch line of several shapes, without sockets and with warm caches. The shapes take
@@ -170,21 +167,14 @@ final class BatchLineBenchmark {
         private long answeredCount;
 
         @Override
-        public RequestChannel openChannel(Executor eventLoop) {
+        public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
             return new RequestChannel() {
                 private final long[] requestIds = new long[LINES_PER_CHUNK];
                 private int requestCount;
-                private ClientSink receiver;
 
                 @Override
-                public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-                    throw new UnsupportedOperationException(request.toString());
-                }
-
-                @Override
-                public RowChannel openRowChannel(ClientSink rowReceiver) {
-                    receiver = rowReceiver;
-                    return (_, requestId) -> requestIds[requestCount++] = requestId;
+                public void submitRow(RequestRow request, long requestId) {
+                    requestIds[requestCount++] = requestId;
                 }
 
                 @Override

@@ -13,6 +13,7 @@ import io.sagaledger.model.ParticipantRows;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
@@ -22,6 +23,7 @@ import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
@@ -44,6 +46,8 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.routing.ClientSink;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -164,13 +168,26 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public RequestChannel openChannel(Executor eventLoop) {
-        return (principal, request, callback) -> {
+    public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
+        return (row, requestId) -> {
+            var request = (Request) row.decodeRequest(RequestFormat.INSTANCE);
             if (request instanceof ListEvents list && list.subscribers() == null && list.offset() != Long.MAX_VALUE) {
-                eventReaders.add(principal);
+                eventReaders.add(row.getPrincipal());
             }
-            submitRequest(request, response -> eventLoop.execute(() -> callback.accept(response)));
+            submitRequest(
+                    request,
+                    response -> eventLoop.execute(() -> deliverResponse(receiver, requestId, request, response)));
         };
+    }
+
+    /** Delivers {@code response} as a row if it has one. */
+    static void deliverResponse(ClientSink receiver, long requestId, Request request, Response response) {
+        var row = new ResponseRow();
+        if (ResponseCodec.tryEncodeRow(response, row)) {
+            receiver.sendRow(requestId, row);
+        } else {
+            receiver.sendResponse(requestId, request, response);
+        }
     }
 
     /** Calls {@code callback} on any thread. */

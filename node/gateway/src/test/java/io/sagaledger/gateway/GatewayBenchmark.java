@@ -9,9 +9,11 @@ import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.routing.ClientSink;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,7 +27,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 
 /**
  * Prints the event loop's CPU time per operation, against a backend that answers from another thread. The load comes from
@@ -131,14 +132,15 @@ final class GatewayBenchmark {
         }
 
         @Override
-        public RequestChannel openChannel(Executor eventLoop) {
+        public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
             return new RequestChannel() {
                 private List<Runnable> burst = new ArrayList<>();
 
                 @Override
-                public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+                public void submitRow(RequestRow row, long requestId) {
+                    var request = (Request) row.decodeRequest(RequestFormat.INSTANCE);
                     Response response = createResponse(request);
-                    burst.add(() -> callback.accept(response));
+                    burst.add(() -> deliverResponse(receiver, requestId, request, response));
                 }
 
                 @Override

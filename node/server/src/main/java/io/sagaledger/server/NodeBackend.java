@@ -9,6 +9,7 @@ import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.replica.routing.ClientSink;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
@@ -66,8 +67,8 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public RequestChannel openChannel(Executor eventLoop) {
-        return requests.openChannel(phases.timeQueue(Phase.RESPONSE, eventLoop));
+    public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
+        return requests.openChannel(phases.timeQueue(Phase.RESPONSE, eventLoop), receiver);
     }
 
     @Override

@@ -26,7 +26,7 @@ record LoopContext(
         JsonOutput output,
         Responder responder) {
     static LoopContext create(GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue) {
-        BackendClient client = new BackendClient(gateway.backend(), gateway.queues(), eventLoop, flushQueue);
+        BackendClient client = new BackendClient(gateway, eventLoop, flushQueue);
 
         ParticipantNames participantNames = new ParticipantNames(gateway.settings()::getNewest);
         JsonOutput output = new JsonOutput(participantNames);

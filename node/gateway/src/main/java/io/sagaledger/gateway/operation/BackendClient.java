@@ -1,18 +1,27 @@
 package io.sagaledger.gateway.operation;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.routing.ClientSink;
+import io.sagaledger.replica.worker.IdMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Submits the requests of one event loop, and flushes them when that event loop has processed its input. */
 public final class BackendClient implements RequestSubmitter {
@@ -24,15 +33,24 @@ public final class BackendClient implements RequestSubmitter {
     /** The same for a scan that decodes only the participant columns. */
     private static final long COLUMN_SCAN_NANOS_PER_RECORD = 60;
 
+    /** The request ids of callbacks start above those of {@link #openRowChannel}. */
+    private static final long FIRST_CALLBACK_ID = 1L << 62;
+
+    private final Sharding sharding;
+    private final RequestRow requestRow = new RequestRow();
+    private final IdMap<Consumer<Response>> callbacks = new IdMap<>();
     private final RequestChannel channel;
     private final ParticipantQueues queues;
     private final FlushQueue.Flush channelFlush;
     private final EventExecutor eventLoop;
+    private @Nullable ClientSink rowReceiver;
+    private long nextCallbackId = FIRST_CALLBACK_ID;
 
-    public BackendClient(Backend backend, ParticipantQueues queues, EventExecutor eventLoop, FlushQueue flushQueue) {
-        this.queues = queues;
+    public BackendClient(GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue) {
+        this.queues = gateway.queues();
+        this.sharding = new Sharding(gateway.config().shardCount());
         this.eventLoop = eventLoop;
-        this.channel = backend.openChannel(eventLoop);
+        this.channel = gateway.backend().openChannel(eventLoop, new Receiver());
         this.channelFlush = flushQueue.createFlush(channel::flushRequests);
     }
 
@@ -40,13 +58,46 @@ public final class BackendClient implements RequestSubmitter {
         return eventLoop;
     }
 
-    /** Returns the channel for rows, which flushes like that for objects. The caller charges a read. */
+    /** Returns the channel for requests without a callback, whose responses {@code receiver} gets. The caller charges a read. */
     RowChannel openRowChannel(ClientSink receiver) {
-        RowChannel rows = channel.openRowChannel(receiver);
-        return (request, requestId) -> {
-            rows.submitRow(request, requestId);
-            channelFlush.scheduleFlush();
-        };
+        rowReceiver = receiver;
+        return this::submitRow;
+    }
+
+    private void submitRow(RequestRow request, long requestId) {
+        channel.submitRow(request, requestId);
+        channelFlush.scheduleFlush();
+    }
+
+    private void submitWithCallback(Principal principal, Request request, Consumer<Response> callback) {
+        requestRow.setBody(request, RequestFormat.INSTANCE);
+        requestRow.setEnvelope(principal, request, request.getShard(sharding));
+        callbacks.add(nextCallbackId, callback);
+        submitRow(requestRow, nextCallbackId++);
+    }
+
+    private final class Receiver implements ClientSink {
+        @Override
+        public void sendRow(long requestId, ResponseRow response) {
+            if (requestId < FIRST_CALLBACK_ID) {
+                Objects.requireNonNull(rowReceiver).sendRow(requestId, response);
+            } else {
+                runCallback(requestId, ResponseCodec.decodeRow(response));
+            }
+        }
+
+        @Override
+        public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
+            if (requestId < FIRST_CALLBACK_ID) {
+                Objects.requireNonNull(rowReceiver).sendResponse(requestId, request, response);
+            } else {
+                runCallback(requestId, (Response) response);
+            }
+        }
+
+        private void runCallback(long requestId, Response response) {
+            Objects.requireNonNull(callbacks.remove(requestId)).accept(response);
+        }
     }
 
     @Override
@@ -64,14 +115,12 @@ public final class BackendClient implements RequestSubmitter {
 
     /** Submits a request of the node itself, for which no participant is charged. */
     public void submitNodeRequest(Request request, Consumer<Response> callback) {
-        channel.submitRequest(Principal.OPERATOR, request, callback);
-        channelFlush.scheduleFlush();
+        submitWithCallback(Principal.OPERATOR, request, callback);
     }
 
     private void submitNow(Principal principal, Request request, Consumer<Response> callback) {
-        channel.submitRequest(
+        submitWithCallback(
                 principal, request, request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback));
-        channelFlush.scheduleFlush();
     }
 
     private Consumer<Response> chargeRead(Principal principal, Consumer<Response> callback) {

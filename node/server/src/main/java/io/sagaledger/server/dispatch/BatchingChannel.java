@@ -1,22 +1,17 @@
 package io.sagaledger.server.dispatch;
 
 import io.sagaledger.gateway.RequestChannel;
-import io.sagaledger.gateway.RowChannel;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.ClientSink;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Exchanges requests and responses between one API thread and all workers, with one queue task per batch in either direction. */
-final class BatchingChannel implements RequestChannel, RowChannel {
+final class BatchingChannel implements RequestChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchingChannel.class);
 
     /** Limits how long one task occupies a worker. */
@@ -29,10 +24,11 @@ final class BatchingChannel implements RequestChannel, RowChannel {
     /** By worker. */
     private final @Nullable RequestBatch[] openBatches;
 
-    private final RowExchange rowExchange = new RowExchange();
     private RequestBatch refusedBatch;
 
-    BatchingChannel(RequestDispatcher dispatcher, Executor eventLoop, List<ResponseOutbox> outboxes) {
+    BatchingChannel(
+            RequestDispatcher dispatcher, Executor eventLoop, List<ResponseOutbox> outboxes, ClientSink receiver) {
+        var rowExchange = new RowExchange(receiver);
         this.dispatcher = dispatcher;
         this.eventLoop = eventLoop;
         this.destinations = outboxes.stream()
@@ -40,21 +36,6 @@ final class BatchingChannel implements RequestChannel, RowChannel {
                 .toList();
         this.openBatches = new RequestBatch[outboxes.size()];
         this.refusedBatch = new RequestBatch(destinations.getFirst());
-    }
-
-    @Override
-    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (dispatcher.awaitsRecovery(request.getWorkClass(), request.confirmed())) {
-            refusedBatch.addRequest(principal, request, callback);
-        } else {
-            getOpenBatch(dispatcher.getWorker(request)).addRequest(principal, request, callback);
-        }
-    }
-
-    @Override
-    public RowChannel openRowChannel(ClientSink receiver) {
-        rowExchange.setReceiver(receiver);
-        return this;
     }
 
     @Override

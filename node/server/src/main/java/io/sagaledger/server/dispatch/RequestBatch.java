@@ -4,21 +4,23 @@ import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.replica.host.ShardHost;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import io.sagaledger.replica.machine.RowRequest;
+import java.util.BitSet;
 
 /** Requests that one API thread collects and then passes to one worker. */
 final class RequestBatch {
 
-    private record Submission(Principal principal, Request request, Consumer<Response> callback) {}
+    /** The type codes of the rare operations, whose rows only wrap their encoding. */
+    private static final BitSet WRAPPED_TYPE_CODES = Operations.ALL.stream()
+            .filter(spec -> !RowRequest.class.isAssignableFrom(spec.type()))
+            .mapToInt(spec -> spec.code())
+            .collect(BitSet::new, BitSet::set, BitSet::or);
 
     private final ResponseOutbox.Destination destination;
-    private final List<Submission> submissions = new ArrayList<>();
 
     /** For each row, its request id and the request. */
     private final RecordQueue rows;
@@ -30,10 +32,6 @@ final class RequestBatch {
         rows = destination.getRowExchange().takeQueue();
     }
 
-    void addRequest(Principal principal, Request request, Consumer<Response> callback) {
-        submissions.add(new Submission(principal, request, callback));
-    }
-
     void addRow(RequestRow request, long requestId) {
         rows.addValue(requestId);
         rows.addRecord(request);
@@ -41,7 +39,7 @@ final class RequestBatch {
     }
 
     int getRequestCount() {
-        return submissions.size() + rowCount;
+        return rowCount;
     }
 
     /** Runs on the thread of {@code host}. */
@@ -51,16 +49,19 @@ final class RequestBatch {
         while (!rows.isEmpty()) {
             long requestId = rows.removeValue();
             rows.removeRecord(request);
-            host.submitRow(request, client, requestId);
+            if (WRAPPED_TYPE_CODES.get(request.getTypeCode())) {
+                submitWrappedRequest(host, request, requestId);
+            } else {
+                host.submitRow(request, client, requestId);
+            }
         }
         destination.getRowExchange().recycleQueue(rows);
-        for (Submission submission : submissions) {
-            PaymentRequests.submitRequest(
-                    host,
-                    submission.principal(),
-                    submission.request(),
-                    destination.wrapCallback(submission.callback()));
-        }
+    }
+
+    private void submitWrappedRequest(ShardHost host, RequestRow row, long requestId) {
+        var request = (Request) row.decodeRequest(RequestFormat.INSTANCE);
+        PaymentRequests.submitRequest(
+                host, row.getPrincipal(), request, response -> destination.sendResponse(requestId, request, response));
     }
 
     /** Answers all requests of a batch that no worker has received. */
@@ -72,7 +73,7 @@ final class RequestBatch {
             rows.removeRecord(request);
             refusals.addResponse(requestId, request.decodeRequest(RequestFormat.INSTANCE), refusal);
         }
-        submissions.forEach(submission -> refusals.addResponse(submission.callback(), refusal));
+
         destination.sendBatch(refusals);
     }
 }

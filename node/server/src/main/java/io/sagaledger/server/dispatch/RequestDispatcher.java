@@ -11,6 +11,7 @@ import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.routing.ClientSink;
 import io.sagaledger.server.thread.Actor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ public final class RequestDispatcher {
     private final List<Actor<ShardHost>> workers;
     private final List<ResponseOutbox> outboxes;
 
-    /** The requests of API threads, from the flush of their batch until their callback has run. */
+    /** The requests of API threads, from the flush of their batch until their response is delivered. */
     private final AtomicInteger openRequestCount = new AtomicInteger();
 
     private volatile Settings settings = Settings.EMPTY;
@@ -56,8 +57,8 @@ public final class RequestDispatcher {
                 Stream.generate(ResponseOutbox::new).limit(workers.size()).toList();
     }
 
-    public RequestChannel openChannel(Executor eventLoop) {
-        return new BatchingChannel(this, eventLoop, outboxes);
+    public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
+        return new BatchingChannel(this, eventLoop, outboxes, receiver);
     }
 
     /** Passes the responses that {@code worker} has produced to the API threads. Call it on that worker's thread, after each cycle. */
@@ -124,7 +125,7 @@ public final class RequestDispatcher {
         }
     }
 
-    int getWorker(Request request) {
+    private int getWorker(Request request) {
         return getWorker(request.getShard(topology.sharding()));
     }
 

@@ -6,7 +6,6 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ResponseRow;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,9 +13,9 @@ import org.slf4j.LoggerFactory;
 final class ResponseBatch {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResponseBatch.class);
 
-    private final List<Consumer<Response>> callbacks = new ArrayList<>();
-    private final List<Response> responses = new ArrayList<>();
+    private record ObjectResponse(long requestId, MachineRequest request, Response response) {}
 
+    private final List<ObjectResponse> responses = new ArrayList<>(0);
     private final RowExchange rowExchange;
 
     /** For each row, its request id and the response. */
@@ -37,12 +36,7 @@ final class ResponseBatch {
 
     /** Adds a response that is no row to the request row {@code requestId}. */
     void addResponse(long requestId, MachineRequest request, Response response) {
-        addResponse(_ -> rowExchange.getReceiver().sendResponse(requestId, request, response), response);
-    }
-
-    void addResponse(Consumer<Response> callback, Response response) {
-        callbacks.add(callback);
-        responses.add(response);
+        responses.add(new ObjectResponse(requestId, request, response));
     }
 
     int getResponseCount() {
@@ -52,14 +46,13 @@ final class ResponseBatch {
     /** Runs on the API thread. */
     void deliverResponses() {
         deliverRows();
-        for (int index = 0; index < responses.size(); index++) {
-            Response response = responses.get(index);
+        for (ObjectResponse entry : responses) {
             try {
-                callbacks.get(index).accept(response);
+                rowExchange.getReceiver().sendResponse(entry.requestId(), entry.request(), entry.response());
             } catch (RuntimeException exception) {
                 LOGGER.error(
                         "Cannot process a response of type {}",
-                        response.getClass().getSimpleName(),
+                        entry.response().getClass().getSimpleName(),
                         exception);
             }
         }

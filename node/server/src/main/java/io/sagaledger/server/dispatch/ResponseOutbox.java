@@ -42,11 +42,6 @@ final class ResponseOutbox {
             this.receiver = receiver;
         }
 
-        /** Returns a callback for the worker, whose response reaches {@code callback} on the API thread after the next flush. */
-        Consumer<Response> wrapCallback(Consumer<Response> callback) {
-            return response -> getOpenBatch().addResponse(callback, response);
-        }
-
         /** Thread-safe. */
         void sendBatch(ResponseBatch batch) {
             receiver.accept(batch);

@@ -3,10 +3,8 @@ package io.sagaledger.server.dispatch;
 import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.ClientSink;
-import java.util.Objects;
 import java.util.Queue;
 import org.jctools.queues.MpmcArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /** What one API thread and the workers need to exchange rows: the thread's receiver, and the queues that their batches reuse. */
 final class RowExchange {
@@ -14,7 +12,11 @@ final class RowExchange {
 
     private final Queue<RecordQueue> spareQueues = new MpmcArrayQueue<>(MAX_SPARE_QUEUE_COUNT);
     private final ResponseRow workingRow = new ResponseRow();
-    private @Nullable ClientSink receiver;
+    private final ClientSink receiver;
+
+    RowExchange(ClientSink receiver) {
+        this.receiver = receiver;
+    }
 
     /** Returns an empty queue. Thread-safe. */
     RecordQueue takeQueue() {
@@ -27,13 +29,9 @@ final class RowExchange {
         var _ = spareQueues.offer(queue);
     }
 
-    void setReceiver(ClientSink newReceiver) {
-        receiver = newReceiver;
-    }
-
     /** Confined to the API thread, like {@link #getWorkingRow}. */
     ClientSink getReceiver() {
-        return Objects.requireNonNull(receiver);
+        return receiver;
     }
 
     ResponseRow getWorkingRow() {
