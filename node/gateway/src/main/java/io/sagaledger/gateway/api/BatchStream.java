@@ -66,6 +66,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
     private final LineSplitter splitter;
     private final BatchFormatCheck formatCheck = new BatchFormatCheck();
     private final BatchResultWriter writer;
+    private final EndedLines endedLines;
     private final FlushQueue.Flush flush;
     private final MemoryWaiter memoryWaiter;
     private @Nullable Future<?> revocationTimer;
@@ -96,6 +97,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.retries = new RetryingSubmitter(
                 context.backendClient(), context.eventLoop(), () -> exchange.isClosed() || !queue.canWait(source));
         this.reservation = exchange.getMemory().getReservation();
+        this.endedLines = new EndedLines(context.gateway().metrics(), queue, reservation);
         this.queuedInput = queuedInput;
         this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
         this.writer = new BatchResultWriter(exchange, context.output(), includeSteps);
@@ -182,7 +184,10 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     private void continueBatch() {
         checkRevocation();
+        endedLines.publishLines();
         boolean inputStarted = !exchange.isClosed() && !yielded && startQueuedLines();
+        // Lines that were refused at their start have ended too.
+        endedLines.publishLines();
         writer.sendChunk();
         if (resultCount == lineCount && (revoked || (requestEnded && inputStarted))) {
             exchange.endStream();
@@ -389,16 +394,15 @@ final class BatchStream implements ExchangeListener, OperationSource {
         if (settingsChange != null) {
             context.gateway().settingsWindow().recordEnd(settingsChange, System.nanoTime());
         }
+        endedLines.addOperation(reservedBytes);
         sendResult(index, result);
-        reservation.releaseBytes(reservedBytes);
     }
 
     private void sendResult(long index, Result result) {
         resultCount++;
-        context.gateway().metrics().recordResult(result.getStatus());
-        queue.recordResult(result.getStatus());
-        writer.appendResult(index, result);
+        endedLines.addResult(result.getStatus());
         flush.scheduleFlush();
+        writer.appendResult(index, result);
         if (orphanedBytes > 0 && resultCount == lineCount) {
             reservation.releaseBytes(orphanedBytes);
             orphanedBytes = 0;

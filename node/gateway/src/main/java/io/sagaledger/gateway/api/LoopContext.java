@@ -36,7 +36,7 @@ record LoopContext(
                 flushQueue,
                 client,
                 new Authenticator(gateway.config().operatorTokenHash(), gateway.settings(), client),
-                new OperationExecutor(gateway, client, participantNames),
+                new OperationExecutor(gateway, client, participantNames, flushQueue),
                 new FieldParser(),
                 new Fields(gateway.config().shardCount()),
                 output,

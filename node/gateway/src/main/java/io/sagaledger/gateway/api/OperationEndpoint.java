@@ -73,6 +73,7 @@ final class OperationEndpoint {
 
         @Override
         public void onResult(long index, long reservedBytes, Result result) {
+            queue.releaseOperations(1);
             responder.sendResult(exchange, result);
             exchange.getMemory().endOperation();
         }

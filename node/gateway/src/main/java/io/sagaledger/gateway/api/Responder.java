@@ -59,10 +59,10 @@ final class Responder {
             return;
         }
         int status = result.getStatus();
-        metrics.recordResult(status);
+        metrics.recordResults(status, 1);
         int participantId = exchange.getMemory().getParticipantId();
         if (participantId != RequestMemory.ANONYMOUS) {
-            queues.getQueue(participantId).recordResult(status);
+            queues.getQueue(participantId).recordResults(status, 1);
         }
         exchange.sendResponse(
                 status == JSON_HEAD.status() ? JSON_HEAD : new ResponseHead(status, PROBLEM_JSON, problemHeaders),

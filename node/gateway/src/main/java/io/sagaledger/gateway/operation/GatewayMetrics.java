@@ -46,17 +46,35 @@ public final class GatewayMetrics {
         this.memoryBudget = memoryBudget;
     }
 
-    public void recordResult(int status) {
-        resultCounts[status].increment();
+    public void recordResults(int status, int count) {
+        resultCounts[status].add(count);
     }
 
-    void recordTransferDuration(long durationNanos) {
-        int bucket = 0;
-        while (bucket < BUCKET_BOUNDS_MILLIS.length && durationNanos > BUCKET_BOUNDS_MILLIS[bucket] * NANOS_PER_MILLI) {
-            bucket++;
+    /** Collects the durations of one event loop's transfers, without an atomic update for each. */
+    final class DurationRecorder {
+        private final int[] unpublishedCounts = new int[bucketCounts.length];
+        private long unpublishedSumMicros;
+
+        void recordTransferDuration(long durationNanos) {
+            int bucket = 0;
+            while (bucket < BUCKET_BOUNDS_MILLIS.length
+                    && durationNanos > BUCKET_BOUNDS_MILLIS[bucket] * NANOS_PER_MILLI) {
+                bucket++;
+            }
+            unpublishedCounts[bucket]++;
+            unpublishedSumMicros += TimeUnit.NANOSECONDS.toMicros(durationNanos);
         }
-        bucketCounts[bucket].increment();
-        durationSumMicros.add(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+
+        void publishDurations() {
+            for (int bucket = 0; bucket < unpublishedCounts.length; bucket++) {
+                if (unpublishedCounts[bucket] > 0) {
+                    bucketCounts[bucket].add(unpublishedCounts[bucket]);
+                    unpublishedCounts[bucket] = 0;
+                }
+            }
+            durationSumMicros.add(unpublishedSumMicros);
+            unpublishedSumMicros = 0;
+        }
     }
 
     /** Returns the upper bounds of all duration buckets but the last, which is unbounded. */

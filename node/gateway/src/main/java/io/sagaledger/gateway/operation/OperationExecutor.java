@@ -3,6 +3,7 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.RowChannel;
 import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.ExportJson;
@@ -66,8 +67,18 @@ public final class OperationExecutor {
     private final RequestRow requestRow = new RequestRow();
     private final OpenRows openRows = new OpenRows();
     private final RowChannel rowChannel;
+    private final LoopClock clock;
+    private final GatewayMetrics.DurationRecorder durations;
+    private final FlushQueue.Flush durationFlush;
 
-    public OperationExecutor(GatewayContext gateway, BackendClient backendClient, ParticipantNames participantNames) {
+    public OperationExecutor(
+            GatewayContext gateway,
+            BackendClient backendClient,
+            ParticipantNames participantNames,
+            FlushQueue flushQueue) {
+        clock = new LoopClock(flushQueue);
+        durations = gateway.metrics().new DurationRecorder();
+        durationFlush = flushQueue.createFlush(durations::publishDurations);
         this.gateway = gateway;
 
         this.backendClient = backendClient;
@@ -115,7 +126,7 @@ public final class OperationExecutor {
                 .getAccess()
                 .checkPrincipal(
                         source.getPrincipal(), operation.spec().workClass().isWrite(), gateway.settings());
-        var start = new OperationStart(source, canWait, index, reservedBytes, System.nanoTime());
+        var start = new OperationStart(source, canWait, index, reservedBytes, clock.getNanos());
         if (operation.hasType(PutAvailability.class)) {
             source.getQueue().acquireSettingsChange();
         }
@@ -136,7 +147,7 @@ public final class OperationExecutor {
                 operation.route().handler().executeRoute(fields, call);
             }
         } catch (RuntimeException exception) {
-            source.getQueue().releaseOperation();
+            source.getQueue().releaseOperations(1);
             throw exception;
         }
     }
@@ -160,7 +171,8 @@ public final class OperationExecutor {
 
     private void recordDuration(OperationStart start, TransferView transfer) {
         if (transfer.state().isTerminal()) {
-            gateway.metrics().recordTransferDuration(System.nanoTime() - start.startNanos());
+            durations.recordTransferDuration(clock.getNanos() - start.startNanos());
+            durationFlush.scheduleFlush();
         }
     }
 

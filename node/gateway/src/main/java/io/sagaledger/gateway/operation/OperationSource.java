@@ -18,6 +18,9 @@ public interface OperationSource {
         return null;
     }
 
-    /** Ends the operation that started with {@code index} and {@code reservedBytes}. {@code result} is valid only during this call. */
+    /**
+     * Ends the operation that started with {@code index} and {@code reservedBytes}, and releases it from {@link #getQueue} before the client
+     * gets {@code result}, which is valid only during this call.
+     */
     void onResult(long index, long reservedBytes, Result result);
 }

@@ -9,7 +9,7 @@ import io.sagaledger.gateway.json.Result;
  */
 record OperationStart(OperationSource source, boolean canWait, long index, long reservedBytes, long startNanos) {
     void finishOperation(Result result) {
-        source.getQueue().releaseOperation();
+
         source.onResult(index, reservedBytes, result);
     }
 }

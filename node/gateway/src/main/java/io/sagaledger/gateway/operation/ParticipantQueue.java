@@ -338,16 +338,16 @@ public final class ParticipantQueue {
         settingsChangesEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + SETTINGS_CHANGE_INTERVAL_NANOS);
     }
 
-    public void releaseOperation() {
-        operationCount.decrementAndGet();
-        node.addOutstandingOperations(-1);
+    public void releaseOperations(int count) {
+        operationCount.addAndGet(-count);
+        node.addOutstandingOperations(-count);
     }
 
-    /** Counts a response or batch result with the HTTP {@code status}. */
-    public void recordResult(int status) {
-        resultCount.increment();
+    /** Counts responses or batch results with the HTTP {@code status}. */
+    public void recordResults(int status, int count) {
+        resultCount.add(count);
         if (status == ErrorCode.OVERLOADED.getHttpStatus()) {
-            refusalCount.increment();
+            refusalCount.add(count);
         }
     }
 

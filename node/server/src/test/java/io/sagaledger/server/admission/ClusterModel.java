@@ -171,7 +171,7 @@ final class ClusterModel {
         for (unreleasedCount = Math.min(unreleasedCount + served, outstandingWrites.size());
                 unreleasedCount >= 1;
                 unreleasedCount--) {
-            outstandingWrites.remove().releaseOperation();
+            outstandingWrites.remove().releaseOperations(1);
         }
     }
 

@@ -350,7 +350,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 hold ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS) : parseTimeoutMillis(fields);
         String reference = parseReference(fields);
         boolean waitForOutcome = parseWaitForOutcome(fields);
-        PackedKey key = PackedKey.of(fields.getKeySpelling());
+        PackedKey key = fields.getPackedKey();
         setTerms(target, payer, key, payee, amount, timeoutMillis);
         setOptions(
                 target,
