@@ -42,6 +42,7 @@ class OpenRowsTest {
         assertThatIllegalStateException().isThrownBy(() -> rows.removeRow(1));
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private static OperationSource createSource() {
         return (OperationSource) Proxy.newProxyInstance(
                 OperationSource.class.getClassLoader(),
