@@ -22,7 +22,14 @@ public final class NameTable<E extends Enum<E>> {
     }
 
     E readConstant(JsonReader reader) throws IOException {
-        int index = reader.readName(names);
+        return getConstant(reader.readName(names));
+    }
+
+    E readFieldName(JsonReader reader) throws IOException {
+        return getConstant(reader.readFieldName(names));
+    }
+
+    private E getConstant(int index) {
         return index == NameIndex.NOT_FOUND ? defaultConstant : constants[index];
     }
 }
