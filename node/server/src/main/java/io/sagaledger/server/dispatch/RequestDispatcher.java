@@ -29,7 +29,11 @@ public final class RequestDispatcher {
     /** About the CPU time that an API thread spends on a request, so that the interval at most doubles the time of a burst. */
     private static final long POLL_INTERVAL_NANOS_PER_REQUEST = 2_000;
 
-    private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** Beyond this, the interval grows more slowly, because doubling it saves only a tenth of the thread's time (journal/edge-costs.md). */
+    private static final long BUSY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final long BUSY_POLL_INTERVAL_NANOS_PER_REQUEST = 800;
+    private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final Response STOPPING =
             new Response.Problem(ErrorCode.NO_QUORUM, "The node is shutting down. The request had no effect.");
     private static final Response RECOVERING = new Response.Problem(
@@ -112,7 +116,13 @@ public final class RequestDispatcher {
 
     /** Returns the least time between two cycles of an API thread. Requests and responses of that time share their system calls. */
     public long getApiPollIntervalNanos() {
-        return Math.min(MAX_POLL_INTERVAL_NANOS, POLL_INTERVAL_NANOS_PER_REQUEST * openRequestCount.get());
+        int requestCount = openRequestCount.get();
+        return Math.min(
+                POLL_INTERVAL_NANOS_PER_REQUEST * requestCount,
+                Math.clamp(
+                        BUSY_POLL_INTERVAL_NANOS_PER_REQUEST * requestCount,
+                        BUSY_POLL_INTERVAL_NANOS,
+                        MAX_POLL_INTERVAL_NANOS));
     }
 
     public Settings getSettings() {
