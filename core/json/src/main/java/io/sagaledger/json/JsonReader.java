@@ -25,7 +25,6 @@ public class JsonReader {
     private static final int MAX_DEPTH = 100;
     private static final int MAX_PLAIN_DIGITS = 18;
     private static final int MAX_QUOTED_BYTES = 40;
-    private static final int SUCCESSOR_COUNT = 128;
     private static final int NULL_WORD = packLiteral("null");
     private static final int TRUE_WORD = packLiteral("true");
     private static final int FALSE_SUFFIX_WORD = packLiteral("alse");
@@ -33,11 +32,6 @@ public class JsonReader {
     private byte[] bytes = new byte[ByteSearch.PADDING_BYTES];
     private int position;
     private int limit;
-
-    /** By the index of a field's name, the one that followed it last. A client keeps its order of fields, so that is tried first. */
-    private final byte[] successors = new byte[SUCCESSOR_COUNT];
-
-    private int lastNameIndex;
 
     /** Decodes all strings that are not plain, as a sequence of root values. */
     private @Nullable JsonParser stringParser;
@@ -121,21 +115,6 @@ public class JsonReader {
     /** Consumes the colon after a field's name. */
     public final void skipColon() throws IOException {
         expectByte(':');
-    }
-
-    /** Like {@link #readName}, for the name of a field. */
-    public final int readFieldName(NameIndex names) throws IOException {
-        int previous = lastNameIndex & (SUCCESSOR_COUNT - 1);
-        int index = successors[previous];
-        int length = names.matchQuotedName(index, bytes, position);
-        if (length > 0) {
-            position += length;
-        } else {
-            index = readName(names);
-            successors[previous] = (byte) index;
-        }
-        lastNameIndex = index;
-        return index;
     }
 
     /** Consumes a string, and returns its index in {@code names} or {@link NameIndex#NOT_FOUND}. */

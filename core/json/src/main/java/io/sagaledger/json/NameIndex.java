@@ -16,13 +16,6 @@ public final class NameIndex {
     private static final int INDEX = 3;
     private static final int SLOT_WIDTH = 4;
 
-    /** A pattern has the words of a name in its quotes, then their masks, and then its length. */
-    private static final int PATTERN_WORD_COUNT = 3;
-
-    private static final int PATTERN_LENGTH = 2 * PATTERN_WORD_COUNT;
-    private static final int PATTERN_WIDTH = 8;
-    private static final int MAX_PATTERN_BYTES = PATTERN_WORD_COUNT * Long.BYTES;
-
     private static final int SLOTS_PER_NAME = 4;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -32,22 +25,17 @@ public final class NameIndex {
     /** A hash table with linear probing. All columns of an empty slot are {@link #NOT_FOUND}. */
     private final long[] slots;
 
-    /** By index. All values are 0 for a name that is too long. */
-    private final long[] patterns;
-
     /** {@code names} must be distinct. */
     public NameIndex(List<String> names) {
         this.names = List.copyOf(names);
         paddedNames = new byte[names.size()][];
         slots = new long[SLOT_WIDTH * SLOTS_PER_NAME * 2 * Integer.highestOneBit(names.size() | 1)];
         Arrays.fill(slots, NOT_FOUND);
-        patterns = new long[PATTERN_WIDTH * names.size()];
         for (int index = 0; index < names.size(); index++) {
             int length = names.get(index).length();
             byte[] name = Arrays.copyOf(
                     names.get(index).getBytes(StandardCharsets.US_ASCII), length + ByteSearch.PADDING_BYTES);
             paddedNames[index] = name;
-            setPattern(index, ('"' + names.get(index) + '"').getBytes(StandardCharsets.US_ASCII));
             int slot = computeSlot(readFirstWord(name, 0, length), length);
             while (slots[slot + INDEX] != NOT_FOUND) {
                 slot = getNextSlot(slot);
@@ -57,33 +45,6 @@ public final class NameIndex {
             slots[slot + LENGTH] = length;
             slots[slot + INDEX] = index;
         }
-    }
-
-    private void setPattern(int index, byte[] quotedName) {
-        if (quotedName.length <= MAX_PATTERN_BYTES) {
-            byte[] pattern = Arrays.copyOf(quotedName, 2 * MAX_PATTERN_BYTES);
-            Arrays.fill(pattern, MAX_PATTERN_BYTES, MAX_PATTERN_BYTES + quotedName.length, (byte) -1);
-            for (int word = 0; word < PATTERN_LENGTH; word++) {
-                patterns[PATTERN_WIDTH * index + word] = LittleEndian.getLong(pattern, Long.BYTES * word);
-            }
-            patterns[PATTERN_WIDTH * index + PATTERN_LENGTH] = quotedName.length;
-        }
-    }
-
-    /** Returns the length of the name with {@code index} in its quotes if that is at {@code start}. Any {@code index} may yield 0. */
-    int matchQuotedName(int index, byte[] bytes, int start) {
-        int offset = PATTERN_WIDTH * index;
-        if (offset < 0 || offset >= patterns.length || start > bytes.length - MAX_PATTERN_BYTES) {
-            return 0;
-        }
-        long differences = compareWord(offset, bytes, start)
-                | compareWord(offset + 1, bytes, start + Long.BYTES)
-                | compareWord(offset + 2, bytes, start + 2 * Long.BYTES);
-        return differences == 0 ? (int) patterns[offset + PATTERN_LENGTH] : 0;
-    }
-
-    private long compareWord(int offset, byte[] bytes, int start) {
-        return (LittleEndian.getLong(bytes, start) ^ patterns[offset]) & patterns[offset + PATTERN_WORD_COUNT];
     }
 
     /** Returns the index of {@code name}, or {@link #NOT_FOUND}. */

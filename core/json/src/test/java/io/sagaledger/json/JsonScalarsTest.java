@@ -50,21 +50,6 @@ class JsonScalarsTest {
         }
     }
 
-    @Test
-    void predictsNoOtherNameThanTheOneInTheInput() throws IOException {
-        List<String> names =
-                List.of("a", "ab", "payer", "payer_participant", "a_name_of_22_character", "a_name_of_22_characters");
-        var index = new NameIndex(names);
-        var random = new SplittableRandom(1);
-        List<String> fields = random.ints(2_000, 0, 2 * names.size())
-                .mapToObj(choice -> names.get(choice / 2) + (choice % 2 == 0 ? "" : "x"))
-                .toList();
-        JsonReader reader = createReader('"' + String.join("\"\"", fields) + '"');
-        for (String field : fields) {
-            assertThat(reader.readFieldName(index)).isEqualTo(names.indexOf(field));
-        }
-    }
-
     private static JsonReader createReader(String text) {
         byte[] line = (text + "\n").getBytes(US_ASCII);
         var reader = new JsonReader();

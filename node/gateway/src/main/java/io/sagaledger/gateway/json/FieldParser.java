@@ -102,7 +102,7 @@ public final class FieldParser {
     private void readMembers(Members members, Fields fields, boolean allowsArrays) throws IOException {
         for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
             int nameStart = reader.getPosition();
-            int index = reader.readFieldName(members.names());
+            int index = reader.readName(members.names());
             if (index == NameIndex.NOT_FOUND) {
                 reader.setPosition(nameStart);
                 throw Fields.createUnknownFieldViolation(members.prefix() + reader.readString());

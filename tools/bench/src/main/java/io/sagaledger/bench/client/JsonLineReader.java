@@ -64,7 +64,7 @@ public final class JsonLineReader extends JsonReader {
     }
 
     public <E extends Enum<E>> E readFieldName(NameTable<E> names) throws IOException {
-        E name = names.readFieldName(this);
+        E name = names.readConstant(this);
         skipColon();
         return name;
     }

@@ -22,14 +22,7 @@ public final class NameTable<E extends Enum<E>> {
     }
 
     E readConstant(JsonReader reader) throws IOException {
-        return getConstant(reader.readName(names));
-    }
-
-    E readFieldName(JsonReader reader) throws IOException {
-        return getConstant(reader.readFieldName(names));
-    }
-
-    private E getConstant(int index) {
+        int index = reader.readName(names);
         return index == NameIndex.NOT_FOUND ? defaultConstant : constants[index];
     }
 }

@@ -34,22 +34,7 @@ public final class ResultParser {
         TRANSFER_ID,
         EPOCH,
         STREAM,
-        ERROR,
-        // Frequent fields that no check uses. The reader predicts only known names.
-        KIND,
-        KEY,
-        PAYER_PARTICIPANT,
-        PAYEE_PARTICIPANT,
-        CURRENCY,
-        REFUNDED_AMOUNT,
-        DEADLINE,
-        WINDOW,
-        SITE,
-        LIMITS,
-        OPERATOR_CONTROLS,
-        PARTICIPANT,
-        VERSION,
-        DAILY_USED
+        ERROR
     }
 
     private static final NameTable<Field> FIELDS = new NameTable<>(Field.OTHER);
