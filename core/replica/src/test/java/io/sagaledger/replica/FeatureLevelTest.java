@@ -15,7 +15,6 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
-import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import java.nio.charset.StandardCharsets;
@@ -156,12 +155,15 @@ class FeatureLevelTest {
     }
 
     @Test
-    void answersCallWithUnknownOperationCode() {
+    void answersReadWithUnknownOperationCode() {
         ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
 
-        receiveMessage(host, MessageType.CALL, message -> {
+        receiveMessage(host, MessageType.REQUEST_ROW, message -> {
+            var read = new RequestRow();
+            read.startRecord(126, 0);
+            read.setEnvelope(Principal.OPERATOR, new LocalRead(), 0);
             message.writeLong(9);
-            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(6, 126)).writeTo(message);
+            read.writeTo(message);
         });
 
         assertThat(frames)
@@ -207,11 +209,25 @@ class FeatureLevelTest {
         host.flushOutput();
     }
 
-    /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */
-    private record WriteOfLevel(int level, int typeCode) implements SingleShardRequest {
-        WriteOfLevel(int level) {
-            this(level, 1);
+    private record LocalRead() implements SingleShardRequest {
+        @Override
+        public WorkClass getWorkClass() {
+            return WorkClass.READ;
         }
+
+        @Override
+        public boolean confirmed() {
+            return false;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            throw new UnsupportedOperationException("the test sets the row");
+        }
+    }
+
+    /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */
+    private record WriteOfLevel(int level) implements SingleShardRequest {
 
         @Override
         public int getMinFeatureLevel() {
@@ -225,7 +241,7 @@ class FeatureLevelTest {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(typeCode);
+            writer.writeByte(1);
             writer.writeBytes(new byte[] {7});
         }
     }

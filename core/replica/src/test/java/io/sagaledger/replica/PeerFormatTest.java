@@ -59,9 +59,8 @@ class PeerFormatTest {
 
     @Test
     void pinsCalls() {
-        assertCall(new Call.Execute(new Principal(1, 2), new TestRequest(3)), "00" + "0102" + "010103");
-        assertCall(new Call.Execute(new Principal(0, 2, 1), new TestRequest(3)), "00" + "008280808010" + "010103");
         assertCall(new Call.OpenCut(4, new Principal(1, 2), new TestRequest(3)), "0104" + "0102" + "010103");
+        assertCall(new Call.OpenCut(4, new Principal(0, 2, 1), new TestRequest(3)), "0104" + "008280808010" + "010103");
         assertCall(new Call.CaptureCut(1, 2), "02" + "0100000000000000" + "02");
         assertCall(new Call.AwaitMessages(new long[] {5, 6}), "03" + "020506");
         assertCall(new Call.GetStatus(), "04");

@@ -1,11 +1,9 @@
 package io.sagaledger.replica.host;
 
-import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.cut.CutParticipant;
 import io.sagaledger.replica.machine.ApplyResult;
-import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -15,6 +13,7 @@ import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.result.ReadBarrierQueue;
+import io.sagaledger.replica.result.ReadRows;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
@@ -25,7 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes a router's call on one replica, or refuses it so that the router tries another. */
-final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
+final class CallExecutor {
     private final MachineProtocol protocol;
     private final int minActiveLevel;
     private final ReplicaView replica;
@@ -34,6 +33,7 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
     private final ReplyDispatcher replies;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
+    private final ReadRows localReads;
     private final LogTimeQueue timedReads;
     private final CutParticipant cuts;
     private final ChannelInspector inspector;
@@ -58,20 +58,19 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
         this.replies = replies;
         this.writes = writes;
         this.reads = reads;
+        localReads = new ReadRows(protocol.getRequestFormat(), replies);
         this.timedReads = timedReads;
         this.cuts = cuts;
         this.inspector = inspector;
     }
 
     void executeCall(Call call, Consumer<Reply> callback) {
-        Reply refusal = findRefusal(call.isLocalRead(), call.getMinFeatureLevel());
+        Reply refusal = findRefusal(false, call.getMinFeatureLevel());
         if (refusal != null) {
             callback.accept(refusal);
             return;
         }
         switch (call) {
-            case Call.Execute(Principal principal, MachineRequest request) ->
-                executeObject(principal, request, callback);
             case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
             case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
             case Call.SupplementCut supplement -> callback.accept(cuts.supplementCut(supplement));
@@ -94,7 +93,7 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
         } else if (request.isConfirmed()) {
             reads.addRow(request, sink, callId);
         } else {
-            executeLocalRead(request.getPrincipal(), request.decodeRequest(protocol.getRequestFormat()), sink, callId);
+            localReads.addRead(request, sink, callId);
         }
     }
 
@@ -120,29 +119,31 @@ final class CallExecutor implements ReadBarrierQueue.ReadExecutor {
         return !status.hasQuorum() && !status.recovering() && !replica.isInstallingSnapshot();
     }
 
-    private void executeObject(Principal principal, MachineRequest request, Consumer<Reply> callback) {
-        if (request instanceof CutRequest) {
-            throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
+    /** Executes the reads that need no barrier. */
+    void flushLocalReads() {
+        if (localReads.size() == 0) {
+            return;
         }
-        long callId = replies.addCallback(callback);
-        if (request.getWorkClass().isWrite()) {
-            writes.submitWrite(
-                    RequestRow.of(principal, request, replica.getShard(), protocol.getRequestFormat()),
-                    ReplyDispatcher.CALLBACK_SINK,
-                    callId);
-        } else if (request.confirmed()) {
-            confirmRead(principal, request, ReplyDispatcher.CALLBACK_SINK, callId);
+        if (replica.isServing() || canReadLocally()) {
+            localReads.executeReads(localReads.size(), machine.get(), this::executeLocalRead);
         } else {
-            executeLocalRead(principal, request, ReplyDispatcher.CALLBACK_SINK, callId);
+            failLocalReads();
         }
+    }
+
+    boolean hasLocalReads() {
+        return localReads.size() > 0;
+    }
+
+    void failLocalReads() {
+        localReads.failReads(localReads.size());
     }
 
     private void confirmRead(Principal principal, MachineRequest read, int sink, long callId) {
         reads.add(() -> executeConfirmedRead(principal, read, sink, callId), replies.createCallback(sink, callId));
     }
 
-    @Override
-    public void executeConfirmedRead(Principal principal, MachineRequest read, int sink, long callId) {
+    void executeConfirmedRead(Principal principal, MachineRequest read, int sink, long callId) {
         if (timedReads.hasReachedTimeOf(read)) {
             answerRead(principal, read, sink, callId);
         } else {

@@ -29,7 +29,6 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
-import io.sagaledger.replica.machine.RowRequest;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.CallServer;
 import io.sagaledger.replica.routing.CallbackClient;
@@ -150,7 +149,7 @@ public final class ShardHost implements ConsensusListener {
         return router.addClient(client);
     }
 
-    /** Like {@link #submitRequest}, for a {@link RowRequest} whose response goes to {@code requestId} of {@code client}. */
+    /** Like {@link #submitRequest}, for a request whose response goes to {@code requestId} of {@code client}. */
     public void submitRow(RequestRow request, int client, long requestId) {
         if (hasShard(request.getShard())) {
             router.routeRequest(request, client, requestId);
@@ -271,6 +270,10 @@ public final class ShardHost implements ConsensusListener {
         long deadlineNanos = Math.min(nextTickNanos, endpoints.flushCalls());
         for (ShardReplica replica : replicas.getAll()) {
             deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
+        }
+        // A response above can have started a read of a replica that was flushed before.
+        for (ShardReplica replica : replicas.getAll()) {
+            deadlineNanos = replica.hasLocalReads() ? context.getNowNanos() : deadlineNanos;
         }
         channels.flushRows();
         context.sendFrames();

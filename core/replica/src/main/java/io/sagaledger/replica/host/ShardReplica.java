@@ -341,7 +341,7 @@ final class ShardReplica implements ReplicaView {
     }
 
     void onReadBarrier(long token) {
-        reads.onBarrier(token, calls);
+        reads.onBarrier(token, calls::executeConfirmedRead);
     }
 
     /** Returns every waiting call to its router, which tries another replica. */
@@ -361,6 +361,7 @@ final class ShardReplica implements ReplicaView {
         capacity.close();
         ownership.removeOwner();
         stopServing();
+        calls.failLocalReads();
         results.interruptAll();
     }
 
@@ -494,11 +495,16 @@ final class ShardReplica implements ReplicaView {
         gate.expireReplies();
     }
 
+    boolean hasLocalReads() {
+        return calls.hasLocalReads();
+    }
+
     /** Passes the batched work to consensus, and returns when to call again. */
     long flushOutput() {
         if (sender.pollNewPosition()) {
             gate.sendCommittedOutputs();
         }
+        calls.flushLocalReads();
         reads.flushReads();
         writes.admitWaitingWrites();
         return ownership.flushDecisions();

@@ -2,6 +2,7 @@ package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.codec.RowField;
 import io.sagaledger.codec.RowLayout;
@@ -147,6 +148,11 @@ public final class RequestRow extends RowRecord {
 
     /** Returns the request as an immutable object. */
     public MachineRequest decodeRequest(RecordFormat<? extends MachineRequest> format) {
+        int expectedWidth = format.getLayout(getTypeCode()).getColumnCount();
+        if (getWidth() != expectedWidth) {
+            throw new MalformedDataException("a request of typeCode=%d has width=%d, expected %d"
+                    .formatted(getTypeCode(), getWidth(), expectedWidth));
+        }
         return format.decodeRecord(getTypeCode(), getRow(), createTailReader());
     }
 

@@ -1,9 +1,5 @@
 package io.sagaledger.replica.result;
 
-import io.sagaledger.codec.RecordQueue;
-import io.sagaledger.replica.log.EntryApplier;
-import io.sagaledger.replica.machine.MachineRequest;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Reply;
@@ -18,12 +14,6 @@ import java.util.function.Supplier;
 /** Holds confirmed reads until the replica has applied every write that was acknowledged before they arrived. */
 public final class ReadBarrierQueue {
     private static final long BARRIER_TIMEOUT_NANOS = 5_000_000_000L;
-
-    /** Executes the reads whose barrier has passed. */
-    public interface ReadExecutor {
-        /** Replies to an address of the {@link ReplyDispatcher}. */
-        void executeConfirmedRead(Principal principal, MachineRequest read, int sink, long callId);
-    }
 
     private record Task(Runnable read, Consumer<Reply> callback) {}
 
@@ -43,19 +33,17 @@ public final class ReadBarrierQueue {
     private final HostContext context;
     private final int shard;
     private final Supplier<ReplicatedStateMachine> machine;
-    private final ReplyDispatcher replies;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
 
-    /** For each row of the batches, in order: its sink, its call id and the request. */
-    private final RecordQueue rows = new RecordQueue();
+    /** The rows of all batches, in order. */
+    private final ReadRows rows;
 
-    private final RequestRow workingRow = new RequestRow();
     /** The token of the next barrier request, or 0 if no read needs one. */
     private long unrequestedToken;
 
     public ReadBarrierQueue(
             HostContext context, int shard, Supplier<ReplicatedStateMachine> machine, ReplyDispatcher replies) {
-        this.replies = replies;
+        rows = new ReadRows(context.getProtocol().getRequestFormat(), replies);
         this.context = context;
         this.shard = shard;
         this.machine = machine;
@@ -69,9 +57,7 @@ public final class ReadBarrierQueue {
     /** Passes {@code read} to the {@link ReadExecutor} after a barrier, or fails its address. */
     public void addRow(RequestRow read, int sink, long callId) {
         getOpenBatch().rowCount++;
-        rows.addValue(sink);
-        rows.addValue(callId);
-        rows.addRecord(read);
+        rows.addRead(read, sink, callId);
     }
 
     private Batch getOpenBatch() {
@@ -93,32 +79,11 @@ public final class ReadBarrierQueue {
         }
     }
 
-    public void onBarrier(long token, ReadExecutor executor) {
+    public void onBarrier(long token, ReadRows.Executor executor) {
         while (!batches.isEmpty() && batches.element().token <= token) {
             Batch batch = batches.remove();
-            for (int remaining = batch.rowCount; remaining > 0; remaining -= EntryApplier.PREFETCH_BATCH_SIZE) {
-                executeRows(Math.min(remaining, EntryApplier.PREFETCH_BATCH_SIZE), executor);
-            }
+            rows.executeReads(batch.rowCount, machine.get(), executor);
             batch.tasks.forEach(task -> task.read().run());
-        }
-    }
-
-    /** Decodes all rows first, so that the cache misses of their accounts overlap. */
-    private void executeRows(int rowCount, ReadExecutor executor) {
-        List<MachineRequest> reads = new ArrayList<>(rowCount);
-        var principals = new Principal[rowCount];
-        var sinks = new int[rowCount];
-        var callIds = new long[rowCount];
-        for (int index = 0; index < rowCount; index++) {
-            sinks[index] = (int) rows.removeValue();
-            callIds[index] = rows.removeValue();
-            rows.removeRecord(workingRow);
-            principals[index] = workingRow.getPrincipal();
-            reads.add(workingRow.decodeRequest(context.getProtocol().getRequestFormat()));
-        }
-        machine.get().prefetchCommands(reads, List.of());
-        for (int index = 0; index < rowCount; index++) {
-            executor.executeConfirmedRead(principals[index], reads.get(index), sinks[index], callIds[index]);
         }
     }
 
@@ -126,12 +91,7 @@ public final class ReadBarrierQueue {
     public void expireReads(long timeNanos) {
         while (!batches.isEmpty() && batches.element().deadlineNanos <= timeNanos) {
             Batch batch = batches.remove();
-            for (int index = 0; index < batch.rowCount; index++) {
-                int sink = (int) rows.removeValue();
-                long callId = rows.removeValue();
-                rows.removeRecord(workingRow);
-                replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
-            }
+            rows.failReads(batch.rowCount);
             batch.tasks.forEach(task -> task.callback().accept(Reply.Failed.NOT_SERVING));
         }
     }

@@ -6,15 +6,13 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.FeatureLevel;
-import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 
-/** What a router asks of one replica. */
+/** What a router asks of a replica, other than a request. A call has the same effect if it is repeated. */
 public sealed interface Call {
-    record Execute(Principal principal, MachineRequest request) implements Call {}
 
     /** Registers a query, so that the replica captures it at every later cut. */
     record OpenCut(int coordinatorSite, Principal principal, CutRequest query) implements Call {}
@@ -51,35 +49,12 @@ public sealed interface Call {
     /** Makes the shard reach {@code cutNumber} soon, and asks for its present cut number. */
     record AdvanceCut(long cutNumber) implements Call {}
 
-    default boolean isWrite() {
-        return this instanceof Execute execute
-                && execute.request().getWorkClass().isWrite();
-    }
-
     default int getMinFeatureLevel() {
-        return switch (this) {
-            case Execute execute -> execute.request().getMinFeatureLevel();
-            case OpenCut open -> open.query().getMinFeatureLevel();
-            default -> FeatureLevel.LEVEL_1;
-        };
-    }
-
-    default boolean isLocalRead() {
-        return this instanceof Execute execute && !execute.request().confirmed();
-    }
-
-    /** Returns whether a second execution cannot undo another client's write. */
-    default boolean isIdempotent() {
-        return !(this instanceof Execute execute && execute.request().getIdempotency() == Idempotency.NONE);
+        return this instanceof OpenCut open ? open.query().getMinFeatureLevel() : FeatureLevel.LEVEL_1;
     }
 
     default void writeTo(ByteWriter writer) {
         switch (this) {
-            case Execute(Principal principal, MachineRequest request) -> {
-                writer.writeByte(0);
-                principal.writeTo(writer);
-                request.writeTo(writer);
-            }
             case OpenCut(int coordinatorSite, Principal principal, CutRequest query) -> {
                 writer.writeByte(1);
                 writer.writeVarLong(coordinatorSite);
@@ -120,7 +95,6 @@ public sealed interface Call {
     static Call readFrom(ByteReader reader, MachineProtocol protocol) {
         int tag = reader.readByte();
         return switch (tag) {
-            case 0 -> new Execute(Principal.readFrom(reader), protocol.readRequest(reader));
             case 1 -> new OpenCut(reader.readVarInt(), Principal.readFrom(reader), readCutRequest(reader, protocol));
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());

@@ -5,7 +5,6 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.MachineProtocol;
-import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.worker.MessageType;
@@ -41,13 +40,7 @@ public final class CallServer {
         try {
             call = Call.readFrom(message, protocol);
         } catch (MalformedDataException exception) {
-            replies.sendReply(
-                    getSink(link),
-                    callId,
-                    Reply.createRefusal(
-                            Refusal.Kind.CONFLICT,
-                            "A replica of shard=%d cannot decode the request, and may run an older release: %s."
-                                    .formatted(shard, exception.getMessage())));
+            replies.sendReply(getSink(link), callId, Reply.createUndecodable(shard, exception));
             return;
         }
         replicas.executeCall(shard, call, replies.createCallback(getSink(link), callId));

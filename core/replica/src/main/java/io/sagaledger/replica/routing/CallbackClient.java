@@ -6,12 +6,11 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
-import io.sagaledger.replica.machine.RowRequest;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Routes requests that are objects with callbacks. A {@link RowRequest} takes the same path as a gateway's row. */
+/** Routes the node's own requests as rows, and passes each response to a callback. */
 public final class CallbackClient implements ClientSink {
     private final MachineProtocol protocol;
     private final Router router;
@@ -27,14 +26,10 @@ public final class CallbackClient implements ClientSink {
 
     public void submitRequest(
             Principal principal, MachineRequest request, int shard, Consumer<MachineResponse> callback) {
-        if (request instanceof RowRequest) {
-            callbacks.add(++lastRequestId, callback);
-            router.routeRequest(
-                    RequestRow.of(principal, request, shard, protocol.getRequestFormat()), client, lastRequestId);
-        } else {
-            router.callShard(
-                    shard, new Call.Execute(principal, request), reply -> callback.accept(reply.toResponse(protocol)));
-        }
+
+        callbacks.add(++lastRequestId, callback);
+        router.routeRequest(
+                RequestRow.of(principal, request, shard, protocol.getRequestFormat()), client, lastRequestId);
     }
 
     @Override

@@ -57,6 +57,13 @@ public sealed interface Reply {
         return new Refused(new Refusal(kind, detail));
     }
 
+    static Reply createUndecodable(int shard, MalformedDataException cause) {
+        return createRefusal(
+                Refusal.Kind.CONFLICT,
+                "A replica of shard=%d cannot decode the request, and may run an older release: %s."
+                        .formatted(shard, cause.getMessage()));
+    }
+
     /** Returns whether the runtime or the state machine refused this attempt. */
     default boolean isProblem() {
         return this instanceof Refused || (this instanceof Executed(MachineResponse response) && response.isProblem());

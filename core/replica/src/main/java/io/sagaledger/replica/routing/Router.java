@@ -4,8 +4,8 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineProtocol;
-import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
@@ -85,48 +85,63 @@ public final class Router {
         return clients.get(client);
     }
 
-    /** Like {@link #callShard}, but answers {@code requestId} of {@code client}. The request becomes an object only if its first attempt yields no row. */
+    /** Answers {@code requestId} of {@code client}. A first attempt that yields a row allocates nothing. */
     public void routeRequest(RequestRow request, int client, long requestId) {
         int shard = request.getShard();
         boolean isLocalRead = !request.isConfirmed();
         int site = checkQuorum() || isLocalRead ? selectSite(shard, isLocalRead, 0, Long.MAX_VALUE) : NodeIds.NONE;
         if (site == NodeIds.NONE) {
-            dispatchCall(createRoutedCall(request, clients.get(client), requestId));
+            dispatchCall(new RoutedRequest(request.copy(), clients.get(client), requestId));
             return;
         }
         int node = context.getTopology().getNode(shard, site);
+        OpenCalls calls = findOpenCalls(node, shard, request.isWrite());
+        if (calls == null) {
+            continueRequest(site, request.copy(), clients.get(client), requestId, Reply.Failed.NOT_SERVING);
+        } else {
+            sendRequest(node, request, calls.addRequest(request, client, requestId));
+        }
+    }
+
+    /** Returns null if the link to {@code node} is unusable. */
+    private @Nullable OpenCalls findOpenCalls(int node, int shard, boolean isWrite) {
         if (isLocal(node, shard)) {
-            replicas.executeRequest(request, localSink, localCalls.addRequest(request, client, requestId));
-            return;
+            return localCalls;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!checkLink(link, request.isWrite())) {
-            continueRequest(site, request, clients.get(client), requestId, Reply.Failed.NOT_SERVING);
+        return checkLink(link, isWrite) ? getOpenCalls(link) : null;
+    }
+
+    private void sendRequest(int node, RequestRow request, long callId) {
+        int shard = request.getShard();
+        if (isLocal(node, shard)) {
+            replicas.executeRequest(request, localSink, callId);
             return;
         }
-        ByteWriter message = link.beginMessage(MessageType.REQUEST_ROW, shard);
-        message.writeLong(getOpenCalls(link).addRequest(request, client, requestId));
+        ByteWriter message = context.getLinkToReplica(node, shard).beginMessage(MessageType.REQUEST_ROW, shard);
+        message.writeLong(callId);
         request.writeTo(message);
     }
 
     private void continueRequest(int site, RequestRow request, ClientSink client, long requestId, Reply firstReply) {
-        RoutedCall routed = createRoutedCall(request, client, requestId);
+        RoutedCall routed = new RoutedRequest(request, client, requestId);
         routed.recordAttempt(site);
         routed.accept(firstReply);
     }
 
-    private RoutedCall createRoutedCall(RequestRow row, ClientSink client, long requestId) {
-        MachineProtocol protocol = context.getProtocol();
-        MachineRequest request = row.decodeRequest(protocol.getRequestFormat());
-        return new RoutedCall(
-                row.getShard(),
-                new Call.Execute(row.getPrincipal(), request),
-                reply -> client.sendResponse(requestId, request, reply.toResponse(protocol)));
-    }
-
     /** Calls any replica of {@code shard}. {@code callback} never gets {@link Reply.Failed}. */
     public void callShard(int shard, Call call, Consumer<Reply> callback) {
-        dispatchCall(new RoutedCall(shard, call, callback));
+        dispatchCall(new RoutedCall(shard, false, false, true) {
+            @Override
+            void sendAttempt(int node) {
+                callNode(node, shard, call, this);
+            }
+
+            @Override
+            void finishCall(Reply reply) {
+                callback.accept(reply);
+            }
+        });
     }
 
     /** Calls the replica on {@code node}, without failover. */
@@ -136,7 +151,7 @@ public final class Router {
             return;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!checkLink(link, call.isWrite())) {
+        if (!checkLink(link, false)) {
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
@@ -222,7 +237,7 @@ public final class Router {
     }
 
     private void dispatchCall(RoutedCall routed) {
-        if (!checkQuorum() && !routed.call.isLocalRead()) {
+        if (!checkQuorum() && !routed.isLocalRead) {
             if (context.getNowNanos() < quorumDeadlineNanos) {
                 retries.add(routed);
             } else {
@@ -230,11 +245,10 @@ public final class Router {
             }
             return;
         }
-        int site =
-                selectSite(routed.shard, routed.call.isLocalRead(), routed.triedSiteMask, routed.maxBackoffUntilNanos);
+        int site = selectSite(routed.shard, routed.isLocalRead, routed.triedSiteMask, routed.maxBackoffUntilNanos);
         if (site != NodeIds.NONE) {
             routed.recordAttempt(site);
-            callNode(context.getTopology().getNode(routed.shard, site), routed.shard, routed.call, routed);
+            routed.sendAttempt(context.getTopology().getNode(routed.shard, site));
             return;
         }
         // The deadline applies only between rounds, because one partly connected replica can use all of the time.
@@ -272,10 +286,11 @@ public final class Router {
     }
 
     /** A call across its attempts. */
-    private final class RoutedCall implements Consumer<Reply> {
+    private abstract class RoutedCall implements Consumer<Reply> {
         final int shard;
-        final Call call;
-        final Consumer<Reply> callback;
+        final boolean isWrite;
+        final boolean isLocalRead;
+        final boolean isIdempotent;
         int site;
         /** The sites that the current round has called. */
         int triedSiteMask;
@@ -286,11 +301,17 @@ public final class Router {
         /** When the call tries the skipped sites too, because the timeouts of other calls can renew a backoff indefinitely. */
         long maxBackoffUntilNanos = Long.MAX_VALUE;
 
-        RoutedCall(int shard, Call call, Consumer<Reply> callback) {
+        RoutedCall(int shard, boolean isWrite, boolean isLocalRead, boolean isIdempotent) {
             this.shard = shard;
-            this.call = call;
-            this.callback = callback;
+            this.isWrite = isWrite;
+            this.isLocalRead = isLocalRead;
+            this.isIdempotent = isIdempotent;
         }
+
+        /** Calls {@code node}, whose reply comes to {@link #accept}. */
+        abstract void sendAttempt(int node);
+
+        abstract void finishCall(Reply reply);
 
         @Override
         public void accept(Reply reply) {
@@ -302,7 +323,7 @@ public final class Router {
                         && reply.isProblem()
                         && !(reply instanceof Reply.Executed(MachineResponse response)
                                 && (response.isKeyReused() || response.isDefinitive()));
-                callback.accept(unknown ? OUTCOME_UNKNOWN : reply);
+                finishCall(unknown ? OUTCOME_UNKNOWN : reply);
             }
         }
 
@@ -316,11 +337,11 @@ public final class Router {
             backoffUntilNanos[shard][site] = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
             if (!failed.mayHaveApplied()) {
                 dispatchCall(this);
-            } else if (call.isIdempotent()) {
-                mayHaveApplied = call.isWrite();
+            } else if (isIdempotent) {
+                mayHaveApplied = isWrite;
                 retries.add(this);
             } else {
-                callback.accept(OUTCOME_UNKNOWN);
+                finishCall(OUTCOME_UNKNOWN);
             }
         }
 
@@ -333,6 +354,42 @@ public final class Router {
 
         void startFailoverTimeout() {
             deadlineNanos = Math.min(deadlineNanos, context.getNowNanos() + FAILOVER_TIMEOUT_NANOS);
+        }
+    }
+
+    /** A request after its first attempt. */
+    private final class RoutedRequest extends RoutedCall {
+        private final RequestRow request;
+        private final ClientSink client;
+        private final long requestId;
+
+        /** Keeps {@code request}. */
+        RoutedRequest(RequestRow request, ClientSink client, long requestId) {
+            super(
+                    request.getShard(),
+                    request.isWrite(),
+                    !request.isConfirmed(),
+                    request.getIdempotency() != Idempotency.NONE);
+            this.request = request;
+            this.client = client;
+            this.requestId = requestId;
+        }
+
+        @Override
+        void sendAttempt(int node) {
+            OpenCalls calls = findOpenCalls(node, shard, isWrite);
+            if (calls == null) {
+                accept(Reply.Failed.NOT_SERVING);
+            } else {
+                sendRequest(node, request, calls.addCallback(this));
+            }
+        }
+
+        @Override
+        void finishCall(Reply reply) {
+            MachineProtocol protocol = context.getProtocol();
+            client.sendResponse(
+                    requestId, request.decodeRequest(protocol.getRequestFormat()), reply.toResponse(protocol));
         }
     }
 

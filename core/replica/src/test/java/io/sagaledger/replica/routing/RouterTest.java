@@ -27,28 +27,29 @@ import org.opentest4j.MultipleFailuresError;
 /** No peer answers, so only the local replica can execute a call. */
 class RouterTest implements LocalReplicas {
     private static final int TICK_MILLIS = 10;
-    private static final Call VALID_CALL = new Call.Execute(new Principal(1, 1), new TestRequest(1));
-    private static final Call FAILING_CALL = new Call.Execute(new Principal(2, 2), new TestRequest(1));
-    private static final Reply SUCCESS = new Reply.MessagesApplied();
+    private static final Principal VALID_CALLER = new Principal(1, 1);
+    private static final Principal FAILING_CALLER = new Principal(2, 2);
+    private static final MachineResponse SUCCESS = new TestResponse(1);
 
     private long nowNanos;
     private boolean quorum = true;
     private int failureCount;
     private int rowSink;
     private long rowCallId;
-    private Call lastCall;
+    private RequestRow lastRequest;
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
     private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
     private final Router router = new Router(context, this, dispatcher);
-    private final List<Reply> replies = new ArrayList<>();
+    private final CallbackClient callbackClient = new CallbackClient(Stubs.PROTOCOL, router);
+    private final List<MachineResponse> replies = new ArrayList<>();
     private final List<Consumer<Reply>> openCallbacks = new ArrayList<>();
 
     @Test
     void executesACallOnceABrieflyLostQuorumReturns() {
         runTicks(TICK_MILLIS);
         quorum = false;
-        router.callShard(0, VALID_CALL, replies::add);
+        submitWrite(VALID_CALLER, replies::add);
         runTicks(900);
         assertThat(replies).isEmpty();
 
@@ -62,29 +63,31 @@ class RouterTest implements LocalReplicas {
     void refusesWaitingAndNewCallsOneSecondAfterTheLossOfTheQuorum() {
         runTicks(TICK_MILLIS);
         quorum = false;
-        router.callShard(0, VALID_CALL, replies::add);
+        submitWrite(VALID_CALLER, replies::add);
         runTicks(1_000);
-        router.callShard(0, VALID_CALL, replies::add);
+        submitWrite(VALID_CALLER, replies::add);
 
-        assertThat(replies).hasSize(2).hasOnlyElementsOfType(Reply.Refused.class);
+        assertThat(replies)
+                .hasSize(2)
+                .allSatisfy(response -> assertThat(response).asString().contains("NO_QUORUM"));
     }
 
     @Test
     void refusesAtOnceBeforeTheFirstQuorum() {
         quorum = false;
-        router.callShard(0, VALID_CALL, replies::add);
+        submitWrite(VALID_CALLER, replies::add);
 
-        assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
+        assertThat(replies).singleElement().asString().contains("NO_QUORUM");
     }
 
     @Test
     void executesACallWhileTheTimeoutsOfAnotherParticipantRenewTheBackoff() {
         for (int index = 0; index < 50; index++) {
-            router.callShard(0, FAILING_CALL, _ -> {});
+            submitWrite(FAILING_CALLER, _ -> {});
         }
         List<Consumer<Reply>> timeouts = List.copyOf(openCallbacks);
         timeouts.getFirst().accept(Reply.Failed.NOT_SERVING);
-        router.callShard(0, VALID_CALL, replies::add);
+        submitWrite(VALID_CALLER, replies::add);
 
         for (Consumer<Reply> timeout : timeouts.subList(1, timeouts.size())) {
             runTicks(100);
@@ -96,7 +99,7 @@ class RouterTest implements LocalReplicas {
 
     @Test
     void callsAFailingReplicaOncePerBackoff() {
-        router.callShard(0, FAILING_CALL, replies::add);
+        submitWrite(FAILING_CALLER, replies::add);
         for (int elapsedMillis = 0; elapsedMillis < 5_000; elapsedMillis += TICK_MILLIS) {
             if (!openCallbacks.isEmpty()) {
                 failureCount++;
@@ -105,7 +108,7 @@ class RouterTest implements LocalReplicas {
             runTicks(TICK_MILLIS);
         }
 
-        assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
+        assertThat(replies).singleElement().asString().contains("NO_QUORUM");
         assertThat(failureCount).isBetween(15, 22);
     }
 
@@ -113,15 +116,14 @@ class RouterTest implements LocalReplicas {
     void reportsAReusedKeyAfterAnInterruptedAttempt() {
         Reply problem = createProblem(true);
 
-        assertThat(replyAfterInterruption(problem)).isSameAs(problem);
+        assertThat(replyAfterInterruption(problem)).isSameAs(problem.toResponse(Stubs.PROTOCOL));
     }
 
     @Test
     void reportsAnUnknownOutcomeForAnyOtherProblemAfterAnInterruptedAttempt() {
         assertThat(replyAfterInterruption(createProblem(false)))
-                .isInstanceOfSatisfying(
-                        Reply.Refused.class,
-                        refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN));
+                .asString()
+                .contains(Refusal.Kind.OUTCOME_UNKNOWN.name());
     }
 
     @Test
@@ -133,7 +135,7 @@ class RouterTest implements LocalReplicas {
         }));
 
         assertThat(replyAfterInterruption(WorkClass.DECISION, Idempotency.NATURAL, problem))
-                .isSameAs(problem);
+                .isSameAs(problem.toResponse(Stubs.PROTOCOL));
     }
 
     /** A stale verdict has such a problem if its transfer was decided in the verdict's epoch. */
@@ -142,9 +144,9 @@ class RouterTest implements LocalReplicas {
     void reportsTheProblemOfADecisionAfterAnInterruptedAttempt() {
         Reply problem = createProblem(false);
 
-        Reply reply = replyAfterInterruption(WorkClass.DECISION, Idempotency.NATURAL, problem);
+        MachineResponse reply = replyAfterInterruption(WorkClass.DECISION, Idempotency.NATURAL, problem);
 
-        assertAll(() -> assertThat(reply).isSameAs(problem));
+        assertAll(() -> assertThat(reply).isSameAs(problem.toResponse(Stubs.PROTOCOL)));
     }
 
     @Test
@@ -163,9 +165,10 @@ class RouterTest implements LocalReplicas {
         dispatcher.sendReply(rowSink, rowCallId, Reply.Failed.INTERRUPTED);
         dispatcher.sendRow(rowSink, rowCallId, new TestResponse(5).toRow());
         runTicks(500);
-        openCallbacks.removeFirst().accept(new Reply.Executed(new TestResponse(6)));
+        dispatcher.sendReply(rowSink, rowCallId, new Reply.Executed(new TestResponse(6)));
 
-        assertThat(lastCall).isEqualTo(FAILING_CALL);
+        assertThat(lastRequest.getPrincipal()).isEqualTo(new Principal(2, 2));
+        assertThat(lastRequest.decodeRequest(Stubs.PROTOCOL.getRequestFormat())).isEqualTo(new TestRequest(1));
         assertThat(answers).containsExactly("77: %s to %s".formatted(new TestResponse(6), new TestRequest(1)));
     }
 
@@ -175,12 +178,16 @@ class RouterTest implements LocalReplicas {
 
         dispatcher.sendReply(rowSink, rowCallId, Reply.Failed.INTERRUPTED);
         runTicks(500);
-        openCallbacks.removeFirst().accept(createProblem(false));
+        dispatcher.sendReply(rowSink, rowCallId, createProblem(false));
 
         assertThat(answers).singleElement().asString().contains("OUTCOME_UNKNOWN");
     }
 
     private List<String> routeRow() {
+        return routeRow(new TestRequest(1).toRow(new Principal(2, 2)));
+    }
+
+    private List<String> routeRow(RequestRow row) {
         List<String> answers = new ArrayList<>();
         int client = router.addClient(new ClientSink() {
             @Override
@@ -190,10 +197,10 @@ class RouterTest implements LocalReplicas {
 
             @Override
             public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
+                replies.add(response);
                 answers.add(requestId + ": " + response + " to " + request);
             }
         });
-        RequestRow row = new TestRequest(1).toRow(new Principal(2, 2));
         router.routeRequest(row, client, 77);
         row.copyFrom(new TestRequest(9).toRow(Principal.OPERATOR));
         return answers;
@@ -201,8 +208,14 @@ class RouterTest implements LocalReplicas {
 
     @Override
     public void executeRequest(RequestRow request, int sink, long callId) {
+        lastRequest = request.copy();
         rowSink = sink;
         rowCallId = callId;
+        if (request.getPrincipal().equals(VALID_CALLER)) {
+            dispatcher.sendReply(sink, callId, new Reply.Executed(SUCCESS));
+        } else {
+            openCallbacks.add(dispatcher.createCallback(sink, callId));
+        }
     }
 
     private static Reply createProblem(boolean keyReused) {
@@ -214,21 +227,28 @@ class RouterTest implements LocalReplicas {
         }));
     }
 
-    private Reply replyAfterInterruption(Reply secondReply) {
+    private MachineResponse replyAfterInterruption(Reply secondReply) {
         return replyAfterInterruption(WorkClass.NEW_WRITE, Idempotency.KEYED, secondReply);
     }
 
-    private Reply replyAfterInterruption(WorkClass workClass, Idempotency idempotency, Reply secondReply) {
+    private MachineResponse replyAfterInterruption(WorkClass workClass, Idempotency idempotency, Reply secondReply) {
         MachineRequest write = Stubs.createStub(MachineRequest.class, (method, _) -> switch (method) {
             case "getWorkClass" -> workClass;
             case "getIdempotency" -> idempotency;
-            default -> false;
+            case "confirmed" -> true;
+            default -> 1;
         });
-        router.callShard(0, new Call.Execute(new Principal(2, 2), write), replies::add);
-        openCallbacks.removeFirst().accept(Reply.Failed.INTERRUPTED);
+        RequestRow row = new TestRequest(1).toRow(new Principal(2, 2));
+        row.setEnvelope(new Principal(2, 2), write, 0);
+        routeRow(row);
+        dispatcher.sendReply(rowSink, rowCallId, Reply.Failed.INTERRUPTED);
         runTicks(500);
-        openCallbacks.removeFirst().accept(secondReply);
+        dispatcher.sendReply(rowSink, rowCallId, secondReply);
         return replies.getFirst();
+    }
+
+    private void submitWrite(Principal caller, Consumer<MachineResponse> callback) {
+        callbackClient.submitRequest(caller, new TestRequest(1), 0, callback);
     }
 
     private void runTicks(int durationMillis) {
@@ -241,12 +261,7 @@ class RouterTest implements LocalReplicas {
 
     @Override
     public void executeCall(int shard, Call call, Consumer<Reply> callback) {
-        lastCall = call;
-        if (call.equals(VALID_CALL)) {
-            callback.accept(SUCCESS);
-        } else {
-            openCallbacks.add(callback);
-        }
+        throw new AssertionError("unexpected call=" + call);
     }
 
     @Override
