@@ -319,6 +319,10 @@ public final class WriteForwarder {
     }
 
     private void resolveResult(PendingWrite pending, ApplyResult result) {
+        if (ResultResolver.yieldsRow(result)) {
+            results.resolveRow(result, true, pending.sink, pending.callId);
+            return;
+        }
         results.resolveWriteResult(
                 pending.write.getParticipantId(), result, reply -> sendReply(pending, reply), resubmit -> {
                     if (resubmit.delayed()) {

@@ -132,21 +132,28 @@ public final class KeyLookup implements KeyScope {
     @Override
     public ApplyResult resolveRetry(Principal principal, Request request) {
         var write = (Request.KeyedWrite) request;
-        return findTransfer(write, stored -> {
-            if (stored == null) {
-                return new ApplyResult.Resubmit(false);
-            }
-            Response.Transfer original = stored.toResponse();
-            return write.isRetryOf(original)
-                    ? TransferResults.awaitState(original, write.getAnsweredStateMask())
-                    : new ApplyResult.Ready(new Response.Problem(
-                            ErrorCode.IDEMPOTENCY_KEY_REUSED,
-                            "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
-                                    .formatted(
-                                            original.key(),
-                                            write.account(),
-                                            original.id().toApiString())));
-        });
+        return findTransfer(
+                write,
+                stored -> {
+                    ApplyResult result = answerRetry(write, stored);
+                    return result instanceof ApplyResult.Ready(Response.Transfer _)
+                            ? TransferResults.showAsRow(state.context, stored)
+                            : result;
+                },
+                stored -> stored == null ? new ApplyResult.Resubmit(false) : answerRetry(write, stored));
+    }
+
+    private static ApplyResult answerRetry(Request.KeyedWrite write, TransferRecord stored) {
+        Response.Transfer original = stored.toResponse();
+        return write.isRetryOf(original)
+                ? TransferResults.awaitState(original, write.getAnsweredStateMask())
+                : new ApplyResult.Ready(new Response.Problem(
+                        ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                        "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
+                                .formatted(
+                                        original.key(),
+                                        write.account(),
+                                        original.id().toApiString())));
     }
 
     @Override
