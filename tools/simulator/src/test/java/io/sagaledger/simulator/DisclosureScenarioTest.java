@@ -134,15 +134,27 @@ class DisclosureScenarioTest {
         assertThat(transfer.isDone()).isFalse();
     }
 
-    @Test
-    void holdsTheSettlementOnAReplicaThatRestartsFromItsCheckpoint() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsTheSettlementOnAReplicaThatRestoresACheckpointOrASnapshot(boolean wipesDisk) {
         long otherPayer = scenario.createAccount(0);
+        long otherPayee = scenario.createAccount(0);
         CreateTransfer request = createTransfer(payee);
         Runnable resumePayeeShard = stopPayeeShard();
         scenario.submitRequest("s1n1", request);
-        // An idle shard writes a checkpoint within this time.
+        // These entries replace the settlement in the logs.
+        scenario.client.executeAll(
+                scenario.getNode("s1n1"),
+                Stream.generate(() -> scenario.createTransfer(otherPayer, otherPayee, 1))
+                        .limit(1_500)
+                        .toList(),
+                Response.Transfer.class);
         scenario.runFor(20 * SECOND);
-        scenario.getNode("s2n1").wipeDisk();
+        if (wipesDisk) {
+            scenario.getNode("s2n1").wipeDisk();
+        } else {
+            scenario.getNode("s2n1").crashProcess();
+        }
         scenario.getNode("s2n1").startProcess();
         scenario.runFor(5 * SECOND);
         assertThat(scenario.getStatus("s2n1", 0).serving()).isTrue();
