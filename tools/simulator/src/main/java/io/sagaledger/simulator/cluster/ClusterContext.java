@@ -17,6 +17,7 @@ record ClusterContext(
         Scheduler scheduler,
         Trace trace,
         SimulatedNetwork network,
+        ChannelStalls channelStalls,
         List<SimulatedNode> nodes,
         ReplicationChecker checker,
         ApprovalEndpoint approvalEndpoint,

@@ -353,7 +353,7 @@ public final class NodeProcess {
                         hostConfig,
                         placement.getMap().topology(),
                         PaymentProtocol.INSTANCE,
-                        new WorkerEnvironment(loop)),
+                        new WorkerEnvironment(worker, loop)),
                 loop);
     }
 
@@ -537,11 +537,13 @@ public final class NodeProcess {
     }
 
     private final class WorkerEnvironment implements PaymentEnvironment {
+        private final int sourceWorker;
         private final ApprovalSender approvals;
         private final ConsensusCommands commands =
                 new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node, checkpointIndexesByShard);
 
-        WorkerEnvironment(EventLoop loop) {
+        WorkerEnvironment(int sourceWorker, EventLoop loop) {
+            this.sourceWorker = sourceWorker;
             approvals = relay.addWorker(loop);
         }
 
@@ -562,10 +564,17 @@ public final class NodeProcess {
 
         @Override
         public void sendFrame(int destination, int worker, byte[] frame) {
-            NodeProcess.this.sendFrame(
-                    destination,
-                    frame,
-                    peer -> peer.workers.get(worker).enqueueInput(host -> host.onFrame(node.getId(), frame)));
+            NodeProcess.this.sendFrame(destination, frame, peer -> {
+                Runnable delivery =
+                        () -> peer.workers.get(worker).enqueueInput(host -> host.onFrame(node.getId(), frame));
+                long delayNanos =
+                        context.channelStalls().getDelayNanos(node.getId(), sourceWorker, destination, worker);
+                if (delayNanos == 0) {
+                    delivery.run();
+                } else {
+                    peer.tasks.scheduleTask(delayNanos, delivery);
+                }
+            });
         }
 
         @Override

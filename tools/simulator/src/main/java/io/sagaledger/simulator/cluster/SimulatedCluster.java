@@ -63,6 +63,7 @@ public final class SimulatedCluster {
                 scheduler,
                 trace,
                 network,
+                new ChannelStalls(topology, scheduler),
                 nodes,
                 checker,
                 new ApprovalEndpoint(scheduler, random.split(), trace),
@@ -98,6 +99,10 @@ public final class SimulatedCluster {
 
     public SimulatedNetwork getNetwork() {
         return context.network();
+    }
+
+    public ChannelStalls getChannelStalls() {
+        return context.channelStalls();
     }
 
     public ApprovalEndpoint getApprovalEndpoint() {

@@ -155,7 +155,7 @@ public final class HistoryChecker {
         participants.checkAccountLists(
                 operations, ledger.getAccounts(), cluster.getTopology().sharding());
         new FeeChecker(ledger, observations, writes).checkFees(operations);
-        var positions = new PositionChecker(ledger, observations, writes);
+        var positions = new PositionChecker(ledger, observations, writes, versions);
         operations.forEach(positions::checkPositions);
         positions.checkFinalPositions(readPositions());
         var windows = new WindowChecker(cluster, client);

@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
@@ -12,8 +13,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Checks that positions sum to zero, and that they count the payments that had completed and none that had not started. */
-record PositionChecker(FinalLedger ledger, Observations observations, WriteIndex writes) {
+/** Checks that positions sum to zero, and that they count the payments that had completed and none whose credit a later read lacks. */
+record PositionChecker(FinalLedger ledger, Observations observations, WriteIndex writes, Versions versions) {
     private record TotalKey(int participantId, String currency, String column) {}
 
     /** This also holds after a recovery that lost entries. */
@@ -41,7 +42,7 @@ record PositionChecker(FinalLedger ledger, Observations observations, WriteIndex
         Map<TotalKey, Long> actual = indexTotals(positions);
         Map<TotalKey, Long> minimums =
                 sumPayments(transfer -> observations.findTerminalTime(transfer.id()) < read.getStartTime());
-        Map<TotalKey, Long> maximums = sumPayments(transfer -> writes.getStartTime(transfer) < read.getEndTime());
+        Map<TotalKey, Long> maximums = sumPayments(transfer -> mayHaveBeenCredited(transfer, read.getEndTime()));
         maximums.keySet().removeIf(key -> !read.getPrincipal().canAccess(key.participantId()));
         Invariant.VISIBILITY.checkCondition(
                 maximums.keySet().containsAll(actual.keySet()),
@@ -61,6 +62,13 @@ record PositionChecker(FinalLedger ledger, Observations observations, WriteIndex
                     minimum,
                     maximum);
         });
+    }
+
+    private boolean mayHaveBeenCredited(Response.Transfer transfer, long time) {
+        return writes.getStartTime(transfer) < time
+                && ledger.getPostings(transfer.id()).stream()
+                        .filter(posting -> posting.entry().type() == AccountEntry.Type.CREDIT)
+                        .allMatch(credit -> versions.findLastAbsenceTime(credit) < time);
     }
 
     /** Checks the operator's read after every saga has ended. */

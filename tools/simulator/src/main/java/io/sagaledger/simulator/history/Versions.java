@@ -12,6 +12,7 @@ import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,9 @@ final class Versions {
     private final FinalLedger ledger;
     private final Map<Object, NavigableMap<Long, Observation>> observationsBySubject = new HashMap<>();
     private final Map<Long, Long> shownSequencesByAccount = new HashMap<>();
-    private final Map<Object, List<Operation>> currentReadsBySubject = new HashMap<>();
+
+    /** By account and sequence, the start of the last confirmed read that showed it. */
+    private final Map<Long, NavigableMap<Long, Long>> lastReadTimesByAccount = new HashMap<>();
 
     Versions(FinalLedger ledger, List<Operation> operations, List<RecordingClient.Notice> notices) {
         this.ledger = ledger;
@@ -65,12 +68,12 @@ final class Versions {
 
     /** Returns the start of the last confirmed read that lacks {@code posting}, or 0. */
     long findLastAbsenceTime(FinalLedger.Posting posting) {
-        return currentReadsBySubject.getOrDefault(posting.account(), List.of()).stream()
-                .filter(read -> listCurrentVersions(read).getFirst().number()
-                        < posting.entry().sequence())
-                .mapToLong(Operation::getStartTime)
-                .max()
-                .orElse(0);
+        return lastReadTimesByAccount
+                .getOrDefault(posting.account(), Collections.emptyNavigableMap())
+                .headMap(posting.entry().sequence())
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
     }
 
     private NavigableMap<Long, Observation> getObservations(Object subject) {
@@ -84,11 +87,15 @@ final class Versions {
     }
 
     private void recordResponse(Operation operation) {
-        List<Version> current = listCurrentVersions(operation);
-        if (current.size() == 1) {
-            currentReadsBySubject
-                    .computeIfAbsent(current.getFirst().subject(), _ -> new ArrayList<>())
-                    .add(operation);
+        // A cut counts later entries than those of its sequences.
+        if (!(operation.getResponse() instanceof Response.Accounts)) {
+            for (Version current : listCurrentVersions(operation)) {
+                if (current.subject() instanceof Long account) {
+                    lastReadTimesByAccount
+                            .computeIfAbsent(account, _ -> new TreeMap<>())
+                            .merge(current.number(), operation.getStartTime(), Math::max);
+                }
+            }
         }
         List<Version> revealed = new ArrayList<>();
         for (Version shown : listShownVersions(operation)) {

@@ -44,6 +44,7 @@ public final class ClosureProbe {
 
     private static final long CHANGE_PERIOD_NANOS = 3 * SECOND;
     private static final int CHANGE_COUNT = 10;
+    private static final int LATE_PAYMENT_COUNT = 10;
     private static final long TIMEOUT_MILLIS = 10_000;
 
     private final SimulatedCluster cluster;
@@ -78,16 +79,17 @@ public final class ClosureProbe {
     /** Creates, closes, reopens and pays accounts during the next seconds, whose entries a forced recovery may lose. */
     public void scheduleChanges() {
         for (long account : accounts.subList(0, LATE_ACCOUNT_COUNT)) {
-            scheduleChange(account, createAccountRequest(account, LivenessProbe.CURRENCY));
+            scheduleChange(account, createAccountRequest(account, LivenessProbe.CURRENCY), LATE_PAYMENT_COUNT);
         }
         for (int count = 0; count < CHANGE_COUNT; count++) {
             long account = Randoms.chooseElement(random, initialAccounts);
             AccountStatus status = random.nextInt(3) == 0 ? AccountStatus.OPEN : AccountStatus.CLOSED;
-            scheduleChange(account, new UpdateAccount(account, status, null));
+            scheduleChange(account, new UpdateAccount(account, status, null), 1);
         }
     }
 
-    private void scheduleChange(long account, Request change) {
+    /** The payments of a new account go on while its shard is blocked, so that their credits stay in transit until the recovery. */
+    private void scheduleChange(long account, Request change, int paymentCount) {
         cluster.getScheduler()
                 .scheduleTask(
                         Randoms.generateLogUniform(random, 30 * MILLISECOND, CHANGE_PERIOD_NANOS),
@@ -95,10 +97,19 @@ public final class ClosureProbe {
                             if (operation.getResponse() instanceof Response.Account) {
                                 initialAccounts.forEach(this::lookUpPayee);
                                 lookUpPayee(account);
-                                client.submitRequest(
-                                        chooseNode(), createPayment(Randoms.chooseElement(random, payers), account));
+                                schedulePayments(account, paymentCount);
                             }
                         }));
+    }
+
+    private void schedulePayments(long payee, int count) {
+        for (int index = 0; index < count; index++) {
+            CreateTransfer payment = createPayment(Randoms.chooseElement(random, payers), payee);
+            cluster.getScheduler()
+                    .scheduleTask(
+                            count == 1 ? 0 : random.nextLong(CHANGE_PERIOD_NANOS + SECOND),
+                            () -> client.submitRequest(chooseNode(), payment));
+        }
     }
 
     /** Needs a healed cluster in which no earlier change can still apply. */

@@ -99,7 +99,7 @@ public final class RandomWorkload {
                 new WindowWorkload(client, cluster.getTopology().sharding().shardCount())::startClose);
         client.repeatTask(
                 Randoms.generateLogUniform(random, MIN_RACE_INTERVAL_NANOS, MAX_RACE_INTERVAL_NANOS),
-                new CreditRaces(client, fixture, generator, random.split(), cluster.getCommitNanos())::startRace);
+                new CreditRaces(cluster, client, fixture, generator, observers, random.split())::startRace);
     }
 
     /** Suspends or resumes new requests, retries and decisions. */

@@ -191,12 +191,12 @@ final class RequestGenerator {
         return createTransfer(payer, fixture.choosePayee(payer), hold);
     }
 
-    /** Returns a transfer, or sometimes a hold, from any other account. */
-    Request createPayment(long payee) {
-        return createTransfer(fixture.chooseOtherAccount(payee), payee, random.nextInt(4) == 0);
+    /** Returns a payment from any other account. */
+    CreateTransfer createPayment(long payee, boolean hold) {
+        return createTransfer(fixture.chooseOtherAccount(payee), payee, hold);
     }
 
-    private Request createTransfer(long payer, long payee, boolean hold) {
+    private CreateTransfer createTransfer(long payer, long payee, boolean hold) {
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         return new CreateTransfer(
                         payer,

@@ -6,6 +6,7 @@ import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -25,7 +26,7 @@ import java.util.SplittableRandom;
 
 /** Looks for a payment's settlement on every route that can reveal it, and reads the payee directly after each answer or notice. */
 final class SettlementObservers {
-    private static final int POLL_COUNT = 4;
+    private static final int POLL_COUNT = 3;
     private static final int PAGE_SIZE = 100;
     private static final long EXPORTED_MILLIS = 1_000;
 
@@ -59,7 +60,7 @@ final class SettlementObservers {
         long payer = transfer.account();
         int shard = cluster.getTopology().sharding().getShard(payer);
         boolean confirmed = random.nextBoolean();
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(11)) {
             case 0 -> new FindTransfer(payer, transfer.key(), confirmed);
             case 1 -> new GetAccount(payer, confirmed);
             case 2 -> new ListEntries(payer, 1, 0, confirmed);
@@ -67,7 +68,8 @@ final class SettlementObservers {
             case 4 -> new ListAccounts(shard, 1, ListAccounts.MAX_PAGE_SIZE, null, true);
             case 5 -> new UpdateAccount(payer, null, null);
             case 6 -> new GetAccounts(new long[] {payer});
-            case 7 -> createExport(shard, confirmed);
+            case 7, 8 -> createExport(shard, confirmed);
+            case 9 -> new GetPositions(null);
             default -> transfer;
         };
     }
