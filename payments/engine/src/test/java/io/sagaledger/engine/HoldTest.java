@@ -166,6 +166,7 @@ class HoldTest {
                     .isEqualTo(400);
             assertProblem(partial.getNow(null), ErrorCode.INVALID_STATE);
             assertProblem(full.getNow(null), ErrorCode.INVALID_STATE);
+            assertThat(List.of(partial.join(), full.join())).allMatch(Response::isDefinitive);
         }
         cluster.assertBalances(PAYEE, 400, 0);
     }

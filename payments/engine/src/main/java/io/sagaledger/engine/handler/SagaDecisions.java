@@ -289,10 +289,13 @@ final class SagaDecisions {
     private static Response.@Nullable Problem findOtherCapture(TransferRecord hold, AcceptHold request) {
         long amount = getAcceptedAmount(hold, request);
         if (hold.getCapturedAmount() != 0 && hold.getCapturedAmount() != amount) {
-            return createProblem(
+            // A hold is accepted once, so no interrupted attempt of this request has had an effect either.
+            return new Response.Problem(
                     ErrorCode.INVALID_STATE,
-                    hold,
-                    "was accepted with captured_amount=%d, not amount=%d".formatted(hold.getCapturedAmount(), amount));
+                    "transfer id=%s was accepted with captured_amount=%d, not amount=%d"
+                            .formatted(hold.getId().toApiString(), hold.getCapturedAmount(), amount),
+                    null,
+                    true);
         }
         return null;
     }
