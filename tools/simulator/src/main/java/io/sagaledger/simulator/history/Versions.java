@@ -9,6 +9,8 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import java.util.ArrayList;
@@ -127,7 +129,7 @@ final class Versions {
             return read.confirmed() ? List.of(new Version(ScopedKey.of(read), -1)) : List.of();
         }
         boolean current = switch (operation.getRequest()) {
-            case GetAccounts _, UpdateAccount _ -> true;
+            case GetAccounts _, UpdateAccount _, CreateTransfer _, AcceptHold _ -> true;
             case ListEvents _, ExportHistory _ -> false;
             case ListEntries read -> read.confirmed() && read.cursor() == 0;
             default -> operation.isConfirmedRead();
