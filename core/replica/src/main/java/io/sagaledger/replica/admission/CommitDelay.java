@@ -4,7 +4,7 @@ package io.sagaledger.replica.admission;
  * How much longer one replica's writes take from forwarding to apply than they did at best. It covers every queue on their way: the
  * threads of all replicas, cores, disks and links. Only the fastest recent write counts, so jitter and packet loss do not.
  */
-final class CommitDelay {
+public final class CommitDelay {
     private static final long UNKNOWN = Long.MAX_VALUE;
     private static final long INTERVAL_NANOS = 60_000_000;
 
@@ -18,12 +18,12 @@ final class CommitDelay {
     private long epoch;
     private int siteMask;
 
-    void recordLatency(long latencyNanos) {
+    public void recordLatency(long latencyNanos) {
         minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     }
 
     /** Another owner or another set of serving sites has another baseline. */
-    void recordQuorum(long newEpoch, int newSiteMask) {
+    public void recordQuorum(long newEpoch, int newSiteMask) {
         if (newEpoch != epoch || newSiteMask != siteMask) {
             epoch = newEpoch;
             siteMask = newSiteMask;
@@ -33,7 +33,7 @@ final class CommitDelay {
     }
 
     /** An {@code idle} replica forgets its delay, which says nothing about its next write. */
-    long measureDelayNanos(boolean idle, long nowNanos) {
+    public long measureDelayNanos(boolean idle, long nowNanos) {
         if (minLatencyNanos != UNKNOWN
                 && (baselineNanos == UNKNOWN || nowNanos - intervalStartNanos >= INTERVAL_NANOS)) {
             baselineNanos = baselineNanos == UNKNOWN

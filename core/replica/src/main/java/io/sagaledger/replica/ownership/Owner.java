@@ -38,7 +38,6 @@ final class Owner implements CallOwner, ChannelProposer {
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
     private static final int MAX_RECEIVED_COUNT = 64;
-    private static final int MAX_TIMERS_PER_TICK = 1024;
 
     /** A client's write that needs a reconciliation waits for this long after the start of the epoch, and is refused later. */
     private static final long RECONCILIATION_TIMEOUT_NANOS = 4_000_000_000L;
@@ -51,6 +50,7 @@ final class Owner implements CallOwner, ChannelProposer {
     private final EntryBuilder entry;
     private final KeyDeduplicator keys;
     private final ReconciliationGuard reconciliation;
+    private final TimerPacer timers;
     private final WriteReserve reserve = new WriteReserve();
 
     /** Internal writes that wait for a reconciliation. The next owner would repeat the calls that they answer. */
@@ -78,6 +78,7 @@ final class Owner implements CallOwner, ChannelProposer {
         startNanos = context.getNowNanos();
         entry = new EntryBuilder(context.getProtocol());
         this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults);
+        timers = new TimerPacer(context.getTopology().sharding().shardCount());
         reconciliation = new ReconciliationGuard(ports, epoch);
         activateRequiredFeatureLevel();
     }
@@ -271,6 +272,7 @@ final class Owner implements CallOwner, ChannelProposer {
     void onEntryApplied(LogEntry applied) {
         keys.releaseAppliedKeys();
         unappliedBytes -= applied.payload().length;
+        timers.onEntryApplied(context.getNowNanos());
         activateRequiredFeatureLevel();
     }
 
@@ -281,10 +283,18 @@ final class Owner implements CallOwner, ChannelProposer {
             blockedWrites = new ArrayList<>();
             writes.forEach(this::addInternalWrite);
         }
-        if (hasLease()
-                && !reconciliation.blocksTimers(context.getClusterTimeMillis())
-                && ports.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
-            entry.addTimers(epoch, MAX_TIMERS_PER_TICK);
+        fireTimers();
+    }
+
+    private void fireTimers() {
+        long nowMillis = context.getClusterTimeMillis();
+        long dueMillis = ports.getMachine().getNextTimerMillis();
+        int maxCount = timers.selectCount(
+                nowMillis - Math.min(dueMillis, nowMillis),
+                ports.replica().getGroupStatus().servingSiteMask(),
+                context.getNowNanos());
+        if (dueMillis <= nowMillis && hasLease() && !reconciliation.blocksTimers(nowMillis)) {
+            entry.addTimers(epoch, maxCount);
         }
     }
 
@@ -324,6 +334,7 @@ final class Owner implements CallOwner, ChannelProposer {
         if (!entry.isEmpty()) {
             byte[] payload = entry.takePayload();
             unappliedBytes += payload.length;
+            timers.onEntryProposed(context.getNowNanos());
             context.getConsensus().proposeEntry(ports.replica().getShard(), epoch, payload);
         }
     }
