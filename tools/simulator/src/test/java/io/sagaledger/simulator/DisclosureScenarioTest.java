@@ -263,6 +263,41 @@ class DisclosureScenarioTest {
     }
 
     @Test
+    void answersAtASiteWhoseReplicaOfThePayeeShardLags() {
+        List<CreateTransfer> requests =
+                Stream.generate(() -> createTransfer(payee)).limit(10).toList();
+        // The replica still answers the probes of its site.
+        Stream.of("s2n2", "s3n2", "s4n2", "s5n2").forEach(peer -> scenario.cutOneWay(peer, "s1n2"));
+
+        for (CreateTransfer request : requests) {
+            scenario.runUntil(scenario.submitRequest("s1n1", request)::hasResult, SECOND);
+        }
+    }
+
+    @Test
+    void holdsTheSettlementUntilAForcedRecoveryHasRepeatedItsCredit() {
+        var forced = new Scenario(5, Scenario.TWO_NODES_PER_SITE);
+        long intactPayer = forced.createAccount(5);
+        long rolledBackPayee = forced.createAccount(0);
+        var attestation = (Response.Attestation) forced.executeRequest("s1n1", new FindPayee(rolledBackPayee));
+        forced.runFor(SECOND);
+        Runnable reconnect = forced.isolateNodes("s3n1", "s4n1");
+        // The loss of this credit makes the reconciliation discard the outbox, which has the next one.
+        forced.executeTransfer(
+                "s1n2", forced.createTransfer(intactPayer, rolledBackPayee, 10).withAttestation(attestation));
+        forced.runFor(SECOND);
+        forced.getNodes("s1n1", "s2n1").forEach(SimulatedNode::crashProcess);
+        forced.submitRequest(
+                "s3n2", forced.createTransfer(intactPayer, rolledBackPayee, 1).withAttestation(attestation));
+        forced.runFor(SECOND);
+        forced.forceRecoveryWithout(reconnect);
+
+        assertThat(forced.getBalance("s3n2", intactPayer)).isEqualTo(Scenario.OPENING_BALANCE - 11);
+        var payeeAccount = (Response.Account) forced.executeRequest("s3n1", new GetAccount(rolledBackPayee, false));
+        assertThat(payeeAccount.balance()).isEqualTo(Scenario.OPENING_BALANCE + 11);
+    }
+
+    @Test
     void countsACreditInTransitAsPaidAtACut() {
         CreateTransfer attested = createTransfer(payee);
         List<Operation> accountReads = new ArrayList<>();
