@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.machine.WriteLookup;
 import io.sagaledger.replica.result.DisclosureGate;
 import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ResultResolver;
@@ -56,6 +57,7 @@ public final class Stubs {
                 createStub(
                         MachineResponse.class, (name, _) -> name.equals("toString") ? arguments[0].toString() : true);
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
+            case "getWriteLookup" -> createStub(WriteLookup.class, (_, _) -> false);
             case "getRequestFormat" -> TestRequest.FORMAT;
             case "getMessageFormat" -> TestMessage.FORMAT;
             case "getDisclosureRules" ->

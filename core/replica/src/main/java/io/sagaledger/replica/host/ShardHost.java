@@ -29,10 +29,12 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.WriteLookup;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.CallServer;
 import io.sagaledger.replica.routing.CallbackClient;
 import io.sagaledger.replica.routing.ClientSink;
+import io.sagaledger.replica.routing.LookupClient;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyCollector;
 import io.sagaledger.replica.routing.ReplyDispatcher;
@@ -66,6 +68,7 @@ public final class ShardHost implements ConsensusListener {
     private final Router router;
     private final CallServer callServer;
     private final CallbackClient callbackClient;
+    private final LookupClient lookupClient;
     private final RequestRow forwardedRow = new RequestRow();
     private final EntryDecoder decoder;
     private final ChannelExchange channels;
@@ -91,6 +94,7 @@ public final class ShardHost implements ConsensusListener {
         router = new Router(context, replicas, replies);
         callServer = new CallServer(protocol, replicas, replies);
         callbackClient = new CallbackClient(protocol, router);
+        lookupClient = new LookupClient(protocol.getWriteLookup(), topology.sharding(), router);
         ticks = new TickRotation(TICK_INTERVAL_NANOS, context.getNowNanos());
         endpoints = new EndpointScheduler(context);
     }
@@ -149,10 +153,10 @@ public final class ShardHost implements ConsensusListener {
         return router.addClient(client);
     }
 
-    /** Like {@link #submitRequest}, for a request whose response goes to {@code requestId} of {@code client}. */
+    /** Like {@link #submitRequest}, for a request whose response goes to {@code requestId} of {@code client}. A write first gets its {@link WriteLookup}. */
     public void submitRow(RequestRow request, int client, long requestId) {
         if (hasShard(request.getShard())) {
-            router.routeRequest(request, client, requestId);
+            lookupClient.routeRequest(request, client, requestId);
         } else {
             router.getClient(client)
                     .sendResponse(

@@ -36,6 +36,8 @@ public interface MachineProtocol {
 
     DisclosureRules getDisclosureRules();
 
+    WriteLookup getWriteLookup();
+
     MachineResponse createProblem(Refusal refusal);
 
     /** Returns the write with which the owner of {@code shard} sets its capacity. */

@@ -103,6 +103,23 @@ public final class Router {
         }
     }
 
+    /** Sends a local read to the nearest replica that should answer quickly, for a client that needs no failover. Returns false if there is none. */
+    boolean tryRouteOnce(RequestRow read, int client, long requestId) {
+        int shard = read.getShard();
+        for (int site : sitesByDistance) {
+            int node = context.getTopology().getNode(shard, site);
+            // As for a write, a link that may be cut is unusable.
+            OpenCalls calls = context.getNowNanos() < backoffUntilNanos[shard][site] || shouldAvoidSite(shard, site)
+                    ? null
+                    : findOpenCalls(node, shard, true);
+            if (calls != null) {
+                sendRequest(node, read, calls.addRequest(read, client, requestId));
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns null if the link to {@code node} is unusable. */
     private @Nullable OpenCalls findOpenCalls(int node, int shard, boolean isWrite) {
         if (isLocal(node, shard)) {
@@ -316,6 +333,7 @@ public final class Router {
         @Override
         public void accept(Reply reply) {
             if (reply instanceof Reply.Failed failed) {
+                backoffUntilNanos[shard][site] = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
                 failOver(failed);
             } else {
                 // Only a reused key or a definitive problem refuses an earlier, interrupted attempt too.
@@ -334,7 +352,6 @@ public final class Router {
 
         void failOver(Reply.Failed failed) {
             startFailoverTimeout();
-            backoffUntilNanos[shard][site] = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
             if (!failed.mayHaveApplied()) {
                 dispatchCall(this);
             } else if (isIdempotent) {
@@ -373,6 +390,15 @@ public final class Router {
             this.request = request;
             this.client = client;
             this.requestId = requestId;
+        }
+
+        @Override
+        void failOver(Reply.Failed failed) {
+            if (client.needsFailover()) {
+                super.failOver(failed);
+            } else {
+                finishCall(NO_QUORUM);
+            }
         }
 
         @Override

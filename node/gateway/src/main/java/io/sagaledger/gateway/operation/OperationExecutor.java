@@ -14,7 +14,6 @@ import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
-import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -59,7 +58,6 @@ public final class OperationExecutor {
     private static final int RETRY_DELAY_DIVISOR = 4;
 
     private final GatewayContext gateway;
-    private final PayeeLookup payeeLookup;
     private final BackendClient backendClient;
     private final ParticipantNames participantNames;
     private final Map<Integer, FanOutQueue> fanOutsByParticipantId = new HashMap<>();
@@ -85,7 +83,6 @@ public final class OperationExecutor {
         this.participantNames = participantNames;
         sharding = new Sharding(gateway.config().shardCount());
         rowChannel = backendClient.openRowChannel(new RowReceiver());
-        payeeLookup = new PayeeLookup(gateway.settings(), sharding, rowChannel);
     }
 
     /** Returns whether {@link #refreshSettings} must precede the encoding of {@code view}, because it has a new participant. */
@@ -156,13 +153,10 @@ public final class OperationExecutor {
     private void submitRow(OperationStart start, RowOperation request) {
         requestRow.setEnvelope(start.source().getPrincipal(), request, request.getShard(sharding));
         long requestId = openRows.addRow(start, request.reportsDuration());
-        boolean startedLookup = payeeLookup.tryStartLookup(request, requestRow, requestId);
-        if (startedLookup || !requestRow.isWrite()) {
+        if (!requestRow.isWrite()) {
             start.source().getQueue().chargeRead();
         }
-        if (!startedLookup) {
-            rowChannel.submitRow(requestRow, requestId);
-        }
+        rowChannel.submitRow(requestRow, requestId);
     }
 
     private RequestSubmitter getSubmitter(OperationStart start) {
@@ -180,10 +174,7 @@ public final class OperationExecutor {
     private final class RowReceiver implements ClientSink {
         @Override
         public void sendRow(long requestId, ResponseRow row) {
-            if (PayeeLookup.isLookup(requestId)) {
-                payeeLookup.submitTransfer(requestId, AttestationRow.getAttestation(row));
-                return;
-            }
+
             boolean reportsDuration = openRows.reportsDuration(requestId);
             OperationStart start = openRows.removeRow(requestId);
             Principal viewer = start.source().getPrincipal();
@@ -206,12 +197,8 @@ public final class OperationExecutor {
 
         @Override
         public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
-            if (PayeeLookup.isLookup(requestId)) {
-                payeeLookup.submitTransfer(
-                        requestId, response instanceof Response.Attestation hint ? hint : Response.Attestation.NONE);
-            } else {
-                new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
-            }
+
+            new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
         }
     }
 

@@ -35,6 +35,7 @@ import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.machine.WriteLookup;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -114,6 +115,11 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public DisclosureRules getDisclosureRules() {
         return SettlementDisclosure.INSTANCE;
+    }
+
+    @Override
+    public WriteLookup getWriteLookup() {
+        return PayeeLookup.INSTANCE;
     }
 
     @Override

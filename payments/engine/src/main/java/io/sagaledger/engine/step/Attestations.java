@@ -4,7 +4,6 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.ledger.Account;
-import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 
@@ -23,15 +22,10 @@ public final class Attestations {
         MachineContext machine = context.machine();
         Account payee = context.ledger().findAccount(payeeId);
         if (payee == null
-                || ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), context.settings()) != null) {
-            return Response.Attestation.NONE;
-        }
-        if (!machine.getRules().sendsIrrevocableCredits()) {
-            return context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
-                    ? Response.Attestation.ofHint(payee.getParticipantId(), payee.getCurrencyNumber())
-                    : Response.Attestation.NONE;
-        }
-        if (payee.getBalance() >= MAX_ATTESTED_BALANCE || context.barriers().isFenced(payeeId)) {
+                || ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), context.settings()) != null
+                || !machine.getRules().sendsIrrevocableCredits()
+                || payee.getBalance() >= MAX_ATTESTED_BALANCE
+                || context.barriers().isFenced(payeeId)) {
             return Response.Attestation.NONE;
         }
         return new Response.Attestation(

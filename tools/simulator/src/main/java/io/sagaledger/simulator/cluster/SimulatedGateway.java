@@ -67,9 +67,8 @@ public final class SimulatedGateway {
     /** Asks the replica nearest to {@code process}, and keeps its attestation. */
     public void lookUpPayee(NodeProcess process, long payee, Consumer<Response.Attestation> callback) {
         process.submitRequest(Principal.OPERATOR, new FindPayee(payee), response -> {
-            Response.Attestation attestation = response instanceof Response.Attestation result && result.isPresent()
-                    ? Response.Attestation.ofHint(result.participantId(), result.currencyNumber())
-                    : Response.Attestation.NONE;
+            Response.Attestation attestation =
+                    response instanceof Response.Attestation result ? result : Response.Attestation.NONE;
             if (attestation.isPresent()) {
                 attestationsByAccount
                         .computeIfAbsent(payee, _ -> new LinkedHashSet<>())

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataPathAllocationTest {
     /** Holds without escape analysis, with which the workers allocate about 7,000 B. Lower it with each gain. */
-    private static final long MAX_BYTES_PER_SAGA = 13_500;
+    private static final long MAX_BYTES_PER_SAGA = 9_000;
 
     private static final int SAGAS_PER_CYCLE = 200;
 

@@ -2,7 +2,6 @@ package io.sagaledger.simulator.datapath;
 
 import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.model.AccountResponseRow;
-import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
@@ -19,7 +18,6 @@ import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -41,7 +39,7 @@ final class RowLoad implements ClientSink {
     private static final int MAX_DRAIN_CYCLE_COUNT = 10_000;
     private static final long AMOUNT = 1_000;
 
-    /** What a request expects. Its ordinal is the request id. The lookup of a payee has a negative id, which encodes both accounts. */
+    /** What a request expects. Its ordinal is the request id. */
     private enum Expectation {
         COMPLETED,
         HELD,
@@ -127,20 +125,21 @@ final class RowLoad implements ClientSink {
         for (int index = 0; index < sagaCount; index++) {
             long payer = random.nextLong(1, accountCount + 1L);
             long payee = 1 + (payer + random.nextLong(accountCount - 1L)) % accountCount;
-            submitRow(payer, new FindPayee(payee), -(payer * (accountCount + 1L) + payee));
+            boolean hold = random.nextInt(10) == 0;
+            var key = new PackedKey(random.nextLong(), random.nextLong(), null);
+            submitRow(
+                    payer,
+                    new CreateTransfer(payer, key, payee, AMOUNT, 10_000, null, hold, true),
+                    hold ? Expectation.HELD : Expectation.COMPLETED);
         }
         for (int index = 0; index < submittersByWorker.size(); index++) {
             cluster.workers.get(index).inbox.add(submittersByWorker.get(index));
         }
         cluster.runCycle();
         while (!responses.isEmpty()) {
-            long requestId = responses.removeValue();
+            Expectation expectation = Expectation.values()[(int) responses.removeValue()];
             responses.removeRecord(response);
-            if (requestId < 0) {
-                submitTransfer(-requestId / (accountCount + 1L), -requestId % (accountCount + 1L));
-            } else {
-                checkResponse(Expectation.values()[(int) requestId]);
-            }
+            checkResponse(expectation);
         }
     }
 
@@ -152,17 +151,6 @@ final class RowLoad implements ClientSink {
             }
             runCycle(0);
         }
-    }
-
-    private void submitTransfer(long payer, long payee) {
-        openCount--;
-        boolean hold = random.nextInt(10) == 0;
-        var key = new PackedKey(random.nextLong(), random.nextLong(), null);
-        submitRow(
-                payer,
-                new CreateTransfer(payer, key, payee, AMOUNT, 10_000, null, hold, true)
-                        .withAttestation(AttestationRow.getAttestation(response)),
-                hold ? Expectation.HELD : Expectation.COMPLETED);
     }
 
     private void checkResponse(Expectation expectation) {
@@ -190,10 +178,6 @@ final class RowLoad implements ClientSink {
     }
 
     private void submitRow(long callerAccount, Request operation, Expectation expectation) {
-        submitRow(callerAccount, operation, expectation.ordinal());
-    }
-
-    private void submitRow(long callerAccount, Request operation, long requestId) {
         openCount++;
         request.setBody(operation, RequestFormat.INSTANCE);
         request.setEnvelope(
@@ -201,7 +185,7 @@ final class RowLoad implements ClientSink {
                 operation,
                 operation.getShard(cluster.topology.sharding()));
         RecordQueue requests = requestsByWorker.get(random.nextInt(requestsByWorker.size()));
-        requests.addValue(requestId);
+        requests.addValue(expectation.ordinal());
         requests.addRecord(request);
     }
 

@@ -1,0 +1,9 @@
+package io.sagaledger.replica.machine;
+
+/** A local read of another shard that precedes a write. Its result only makes the write faster, so the write is correct without it. */
+public interface WriteLookup {
+    /** Returns whether {@code write} has a lookup, and then makes {@code read} that request, with its envelope. */
+    boolean tryCreateRead(RequestRow write, Sharding sharding, RequestRow read);
+
+    void addResult(RequestRow write, ResponseRow result);
+}

@@ -1,0 +1,31 @@
+package io.sagaledger.engine.runtime;
+
+import io.sagaledger.model.AttestationRow;
+import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WriteLookup;
+
+/** Adds the payee's attestation to a transfer or a hold that has none, which saves a commit. */
+enum PayeeLookup implements WriteLookup {
+    INSTANCE;
+
+    @Override
+    public boolean tryCreateRead(RequestRow write, Sharding sharding, RequestRow read) {
+        if (write.getTypeCode() != CreateTransfer.SPEC.code()) {
+            return false;
+        }
+        var lookup = new FindPayee(((CreateTransfer) write.viewRequest(RequestFormat.INSTANCE)).payee());
+        lookup.copyTo(read);
+        read.setEnvelope(write.getPrincipal(), lookup, lookup.getShard(sharding));
+        return true;
+    }
+
+    @Override
+    public void addResult(RequestRow write, ResponseRow result) {
+        CreateTransfer.addAttestation(write, AttestationRow.getAttestation(result));
+    }
+}
