@@ -68,7 +68,7 @@ class NetDebitCapTest {
     @Test
     void settlesInTheFirstEntryAndSendsOnlyTheCreditWithinTheAllowance() {
         fixture.putCap(CAP);
-        cluster.startRequest(Principal.OPERATOR, fixture.attestPayee(fixture.createDebit(FIRST_SHARD, 100)));
+        var _ = cluster.startRequest(Principal.OPERATOR, fixture.attestPayee(fixture.createDebit(FIRST_SHARD, 100)));
         assertThat(cluster.getOwner(FIRST_SHARD).machine.getStatistics().inFlight())
                 .isZero();
         assertThat(cluster.getOwner(FIRST_SHARD).outbox).hasSize(1);
@@ -199,7 +199,7 @@ class NetDebitCapTest {
     @Test
     void usesNoOldAllowanceOnceAShardHasAppliedTheChange() {
         fixture.putCap(CAP);
-        cluster.startRequest(Principal.OPERATOR, new PutCap("bank", "EUR", 10L));
+        var _ = cluster.startRequest(Principal.OPERATOR, new PutCap("bank", "EUR", 10L));
         fixture.groups.deliverFirstMessage(TestCluster.SHARDING.getControlShard(), FIRST_SHARD);
         assertThat(fixture.runDebit(FIRST_SHARD, 11).reason()).isEqualTo(Reason.NET_DEBIT_CAP_EXCEEDED);
     }
@@ -208,7 +208,7 @@ class NetDebitCapTest {
     void continuesTheWaitingPaymentsWhenTheCapIsRemoved() {
         fixture.putCap(CAP);
         TransferId id = fixture.startSaga(fixture.attestPayee(fixture.createDebit(FIRST_SHARD, 2 * CAP)));
-        cluster.startRequest(Principal.OPERATOR, new PutCap("bank", "EUR", null));
+        var _ = cluster.startRequest(Principal.OPERATOR, new PutCap("bank", "EUR", null));
         fixture.groups.deliverFirstMessage(TestCluster.SHARDING.getControlShard(), FIRST_SHARD);
         cluster.deliverAllMessages();
         assertThat(cluster.getTransfer(id).state()).isEqualTo(TransferState.COMPLETED);
@@ -220,7 +220,7 @@ class NetDebitCapTest {
     void paysNothingForAParticipantThatWasSuspendedDuringTheWait() {
         fixture.putCap(CAP);
         TransferId id = fixture.startSaga(fixture.attestPayee(fixture.createDebit(FIRST_SHARD, 5_000)));
-        cluster.startRequest(
+        var _ = cluster.startRequest(
                 Principal.OPERATOR,
                 new PutParticipant(
                         "bank",
