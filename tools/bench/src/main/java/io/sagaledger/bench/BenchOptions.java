@@ -9,6 +9,7 @@ import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.scheme.BankPopulation;
+import io.sagaledger.bench.scheme.CapUsage;
 import io.sagaledger.bench.scheme.SchemeConfig;
 import io.sagaledger.bench.scheme.SchemeScenario;
 import io.sagaledger.bench.trace.TraceScenario;
@@ -250,6 +251,13 @@ final class BenchOptions {
     double pullFraction = 0.5;
 
     @Option(
+            names = "--caps",
+            paramLabel = "USE",
+            description =
+                    "Gives every bank of scheme a net debit cap: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    CapUsage caps = CapUsage.NONE;
+
+    @Option(
             names = "--currency",
             paramLabel = "CODE",
             description = "Currency of the accounts. A workload replaces its fees (default: ${DEFAULT-VALUE}).")
@@ -372,7 +380,8 @@ final class BenchOptions {
                     seed,
                     computeWorkerCount(),
                     approvalAddress,
-                    faults);
+                    faults,
+                    caps);
             return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
         }
         Flood flood = workload == Workload.NOISY_NEIGHBOR
@@ -449,10 +458,11 @@ final class BenchOptions {
                         throw new IllegalArgumentException(option + " cannot be combined with --workload scheme");
                     });
         } else if (parsed.hasMatchedOption("--pull-fraction")
+                || caps != CapUsage.NONE
                 || processCount != null
                 || faults.stream().anyMatch(Fault::silencesBanks)) {
             throw new IllegalArgumentException(
-                    "--pull-fraction, --processes and the fault silence require --workload scheme");
+                    "--pull-fraction, --caps, --processes and the fault silence require --workload scheme");
         }
         if (getGroup().count() > 1 && (clusterFile == null || startTime == null)) {
             throw new IllegalArgumentException("--generator requires --cluster and --start-at");

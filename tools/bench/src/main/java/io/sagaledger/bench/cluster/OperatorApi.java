@@ -10,6 +10,7 @@ import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -19,10 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +139,45 @@ public final class OperatorApi implements AutoCloseable {
 
     public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {
         callAnyNode("PUT", "/v1/fees/" + currency, Map.of("fixed", fixed, "basis_points", basisPoints));
+    }
+
+    public void putCap(String participant, String currency, long amount) throws IOException, InterruptedException {
+        callAnyNode("PUT", "/v1/participants/%s/caps/%s".formatted(participant, currency), Map.of("amount", amount));
+    }
+
+    public void deleteCap(String participant, String currency) throws IOException, InterruptedException {
+        callAnyNode("DELETE", "/v1/participants/%s/caps/%s".formatted(participant, currency), null);
+    }
+
+    /** Returns the elements of {@code GET /v1/caps} in {@code currency}, by participant. */
+    public Map<String, JsonNode> readCapUsages(String currency) throws IOException, InterruptedException {
+        return callAnyNode("GET", "/v1/caps", null)
+                .path("caps")
+                .valueStream()
+                .filter(usage -> usage.path("currency").asText().equals(currency))
+                .collect(Collectors.toMap(usage -> usage.path("participant").asText(), usage -> usage));
+    }
+
+    /** A batch line carries the key, which makes the retries of this call safe. */
+    public void bookSettlement(String participant, String currency, long amount)
+            throws IOException, InterruptedException {
+        JsonNode result = callAnyNode(
+                "POST",
+                "/v1/batch",
+                Map.of(
+                        "op",
+                        "book_settlement",
+                        "name",
+                        participant,
+                        "key",
+                        UUID.randomUUID().toString(),
+                        "currency",
+                        currency,
+                        "amount",
+                        amount));
+        if (result.path("status").asInt() != HttpURLConnection.HTTP_OK) {
+            throw new IOException("the settlement of participant=%s failed: %s".formatted(participant, result));
+        }
     }
 
     public void setArchiveUrl(String url) throws IOException, InterruptedException {

@@ -9,4 +9,5 @@ record PayerSession(
         PaymentRecords records,
         LineChecker lines,
         FaultScope faults,
+        CapUsage caps,
         Recorder recorder) {}

@@ -35,6 +35,11 @@ final class PaymentOperation extends MeasuredOperation {
         session.payments().recordAnswer(reference.sequence(), result);
         session.payers().addFinishedPayment(reference);
         session.recorder().countTerminal(result.state, nowNanos);
+        if (session.caps() == CapUsage.EXHAUSTED && result.reason.equals("net_debit_cap_exceeded")) {
+            // The payee's bank was not asked, so there is no delay to exclude.
+            recordLatency(nowNanos);
+            return;
+        }
         if (result.state == SagaState.COMPENSATED && !LineChecker.isDeclinedByBank(result)) {
             recordMiss(result.reasonCode.isEmpty() ? result.reason : result.reason + ":" + result.reasonCode);
             recordUnaffectedMiss();

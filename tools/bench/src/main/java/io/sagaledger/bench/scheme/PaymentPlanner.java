@@ -22,8 +22,8 @@ final class PaymentPlanner {
     /** Each is coprime with the number of sizes. */
     private static final int[] SIZE_STRIDES = {1, 3, 7, 9};
 
-    private static final long MIN_AMOUNT = 100;
-    private static final long MAX_AMOUNT = 2_000;
+    static final long MIN_AMOUNT = 100;
+    static final long MAX_AMOUNT = 2_000;
 
     /** With the keys and the reference, the two values of the metadata make 200 B. */
     private static final int END_TO_END_ID_BYTES = 32;

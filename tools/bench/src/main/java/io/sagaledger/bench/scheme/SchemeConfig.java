@@ -23,7 +23,8 @@ public record SchemeConfig(
         long seed,
         int workerCount,
         InetSocketAddress approvalAddress,
-        List<Fault> faults) {
+        List<Fault> faults,
+        CapUsage caps) {
     String getParticipantName(Bank bank) {
         return namePrefix + bank;
     }

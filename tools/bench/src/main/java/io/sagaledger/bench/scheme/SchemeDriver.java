@@ -79,6 +79,10 @@ final class SchemeDriver implements Scenario.Driver {
                 config.approvalAddress().getPort());
         new BankRegistration(config, environment.admin())
                 .enableApprovals(EndpointHandler.startServer(address, environment.workers(), workers));
+        if (config.caps() != CapUsage.NONE) {
+            new BankCaps(config, environment.admin())
+                    .putCaps(getPeakRate() / config.population().getOwnShare());
+        }
         environment.clients().health().startHealthChecks();
         openStreams();
     }
@@ -88,10 +92,7 @@ final class SchemeDriver implements Scenario.Driver {
         BankWorker worker = workers.get(workerIndex);
         Recorder recorder = run.recorders().get(workerIndex);
         worker.getLoadWorker().getEventLoop().execute(() -> worker.startLoad(run.clock(), recorder));
-        double peakRate = phases.stream()
-                .mapToDouble(phase -> phase.rate() * phase.bursts().factor())
-                .max()
-                .orElseThrow();
+        double peakRate = getPeakRate();
         var payers = new PayerClients(
                 config.population().getBanks().size(),
                 bank -> worker.getLoadWorker()
@@ -103,6 +104,7 @@ final class SchemeDriver implements Scenario.Driver {
                 context.records(),
                 context.lines(),
                 context.faults(),
+                config.caps(),
                 recorder);
         double share = config.getWorkerShare(workerIndex);
         RandomGenerator random = worker.getRandom();
@@ -116,6 +118,13 @@ final class SchemeDriver implements Scenario.Driver {
             boolean readsFinished = reads.advanceTo(nowNanos);
             return payments.advanceTo(nowNanos) && readsFinished;
         };
+    }
+
+    private double getPeakRate() {
+        return phases.stream()
+                .mapToDouble(phase -> phase.rate() * phase.bursts().factor())
+                .max()
+                .orElseThrow();
     }
 
     @Override
@@ -139,6 +148,9 @@ final class SchemeDriver implements Scenario.Driver {
 
     @Override
     public void checkEndpointCalls() throws IOException, InterruptedException {
+        if (config.caps() != CapUsage.NONE) {
+            new BankCaps(config, environment.admin()).checkExposures(context.violationLog());
+        }
         GeneratorGroup group = config.group();
         var checker = new DeliveryChecker(
                 group, context.records(), context.lines(), context.violationLog(), DELIVERY_IDLE_TIMEOUT);
@@ -171,6 +183,9 @@ final class SchemeDriver implements Scenario.Driver {
     public void cleanUp() throws IOException, InterruptedException {
         workers.forEach(worker -> worker.getLoadWorker().getEventLoop().execute(worker::stopStreams));
         new BankRegistration(config, environment.admin()).disableApprovals();
+        if (config.caps() != CapUsage.NONE) {
+            new BankCaps(config, environment.admin()).deleteCaps();
+        }
     }
 
     /** Opens each bank's event stream and, if it pulls, one message stream per site. Consecutive streams get different workers. */

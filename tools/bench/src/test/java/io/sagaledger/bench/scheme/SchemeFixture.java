@@ -78,7 +78,8 @@ final class SchemeFixture implements AutoCloseable {
                 1,
                 1,
                 InetSocketAddress.createUnresolved("127.0.0.1", 0),
-                faults);
+                faults,
+                CapUsage.NONE);
         lines = new LineChecker(group, FeeSchedule.OF_WORKLOADS, records, violationLog);
         var scope = new FaultScope(faults, cluster.getNodes());
         var context = new SchemeContext(
@@ -98,6 +99,7 @@ final class SchemeFixture implements AutoCloseable {
                 records,
                 lines,
                 scope,
+                config.caps(),
                 recorder);
     }
 
