@@ -235,6 +235,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} restarted more than twice in 15 minutes; look for OOM kills and fatal errors"
+      - alert: SagaledgerCapHeadroomLow
+        # With a cap of 0, a participant pays only what it has received or paid in, and the alert fires when that is spent.
+        expr: >
+          min by (participant, currency) (sagaledger_net_debit_headroom)
+          <= 0.1 * max by (participant, currency) (sagaledger_net_debit_cap)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.participant }} has used 90% or more of its net debit cap in {{ $labels.currency }}"
       - alert: SagaledgerApprovalEndpointDown
         expr: >
           sum by (participant) (rate(sagaledger_approval_post_failures_total[1m]))

@@ -437,3 +437,14 @@ tests:
         eval_time: 10m
         exp_samples: []
       - {expr: *CertificateExpiryImminent, eval_time: 30m, exp_samples: [{labels: '{instance="a", certificate="peer"}', value: 1}]}
+  - name: a bank has 5% of its cap left from minute 10 until a pay-in at minute 20
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_net_debit_cap{instance="a", participant="north", currency="EUR"}', values: 1000x25}
+      - {series: 'sagaledger_net_debit_headroom{instance="a", participant="north", currency="EUR"}', values: 101x9 50x9 900x5}
+    promql_expr_test:
+      - expr: &CapHeadroomLow count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerCapHeadroomLow", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *CapHeadroomLow, eval_time: 12m, exp_samples: [{labels: '{participant="north", currency="EUR"}', value: 1}]}
+      - {expr: *CapHeadroomLow, eval_time: 21m, exp_samples: []}

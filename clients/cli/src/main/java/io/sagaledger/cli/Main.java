@@ -7,6 +7,7 @@ import io.sagaledger.bench.library.ClientBenchCommand;
 import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
+import io.sagaledger.cli.api.CapCommand;
 import io.sagaledger.cli.api.CurrencyCommand;
 import io.sagaledger.cli.api.FeeCommand;
 import io.sagaledger.cli.api.MessagesCommand;
@@ -14,6 +15,7 @@ import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
 import io.sagaledger.cli.api.PositionsCommand;
 import io.sagaledger.cli.api.RetentionCommand;
+import io.sagaledger.cli.api.SettlementCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
 import io.sagaledger.cli.api.TransferGroupCommand;
@@ -55,6 +57,8 @@ public final class Main {
             ParticipantCommand.class,
             MessagesCommand.class,
             PositionsCommand.class,
+            CapCommand.class,
+            SettlementCommand.class,
             WindowCommand.class,
             CurrencyCommand.class,
             OperatorCommand.class,

@@ -84,6 +84,8 @@ class BackupTest {
     private static final long OPENING_BALANCE = 1_000_000;
     private static final long AMOUNT = 10;
     private static final long FEE = 1;
+    private static final long CAP = 500;
+    private static final long PAY_IN = 30;
     private static final long SPLIT_PAYER = 200;
     private static final List<Long> SPLIT_PAYEES = List.of(201L, 202L, 203L, 204L, 205L);
     private static final int SPLIT_SENDER_COUNT = 16;
@@ -199,6 +201,23 @@ class BackupTest {
                 .containsExactly(Long.toString(restored.positions().stream()
                         .mapToLong(Window.Position::sentCount)
                         .sum()));
+    }
+
+    /** The hold of {@code bank} has reserved its amount since before the backup. */
+    @Test
+    void keepsTheCapWithItsExposureAndSettlements() throws Exception {
+        assertThat(client.bookSettlement("bank", "pay-in", "EUR", null, PAY_IN).get())
+                .isEqualTo(client.listSettlements("bank", 1, null)
+                        .get()
+                        .settlements()
+                        .getFirst());
+        long headroom = CAP + PAY_IN - AMOUNT;
+        assertThat(client.getCap("bank", "EUR").get().headroom()).isEqualTo(headroom);
+        String route = "POST /v1/participants/bank/settlements";
+        assertThat(operator.getErrorCode(route, "excess", "{'currency':'EUR','amount':" + -(headroom + 1) + "}"))
+                .isEqualTo("net_debit_cap_exceeded");
+        client.bookSettlement("bank", "payout", "EUR", null, -headroom).get();
+        client.bookSettlement("bank", "second-pay-in", "EUR", null, headroom).get();
     }
 
     @Test
@@ -444,6 +463,8 @@ class BackupTest {
         operator.getResult(
                 "PUT /v1/participants/pulling", null, "{'delivery':'pull','approves_credits':true,'max_streams':3}");
         operator.getResult("PUT /v1/participants/pulling/availability", null, "{'available':false}");
+        client.putCap("bank", "EUR", CAP).get();
+        client.bookSettlement("bank", "pay-in", "EUR", null, PAY_IN).get();
         participants = operator.readJson("/v1/participants");
         fees = operator.readJson("/v1/fees");
         LongStream.rangeClosed(1, ACCOUNT_COUNT + 1)

@@ -147,6 +147,17 @@ class ConsoleTest {
     }
 
     @Test
+    void showsTheHeadroomOfACappedBank() throws IOException {
+        client.putParticipant("console-capped", null).join();
+        client.putCap("console-capped", "EUR", 10_000).join();
+        client.bookSettlement("console-capped", "payout", "EUR", null, -9_500).join();
+        signIn();
+        browser.findElement("#cap-filter").sendKeys("Console-c");
+        browser.waitForText("#caps tbody", "^console-cappedEUR 100.00EUR 95.00EUR 0.00EUR 5.00$");
+        browser.waitForText("#caps .badge.warning", "EUR 5.00");
+    }
+
+    @Test
     void showsTransferStepsAndKeepsMarkupAsText() throws IOException {
         String key = "<b>a&b</b> #1";
         Transfer transfer = client.createTransfer(new NewTransfer(key, 3000, 3001, 5, null, "<i>rent</i>")

@@ -13,6 +13,7 @@ import io.sagaledger.server.health.ChangeLogger;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.server.metrics.ApprovalMetrics;
+import io.sagaledger.server.metrics.CapMetrics;
 import io.sagaledger.server.metrics.HealthMetrics;
 import io.sagaledger.server.metrics.LoadMetrics;
 import io.sagaledger.server.metrics.MetricRegistry;
@@ -135,6 +136,8 @@ final class NodeMonitoring {
         threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(context.membership.getMap()));
         ParticipantMetrics participants = new ParticipantMetrics(queues, context.requests);
         threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));
+        var caps = new CapMetrics(metrics, context.requests);
+        threads.scheduleTask(CapMetrics.TICK_INTERVAL, () -> caps.pollExposures(audit.ownsControlShard()));
         LoadMetrics.registerParticipants(metrics, participants, context.resources.memory.getRequestBudget());
     }
 }

@@ -192,9 +192,24 @@ class NodeTest {
                         .map(MatchResult::group)
                         .toList();
 
+        putCapAndWaitForItsMetrics();
         String metrics = scrapeAfterFailedApprovalPost();
 
         assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+    }
+
+    private void putCapAndWaitForItsMetrics() throws Exception {
+        cluster.callApi(0, "PUT", "/v1/participants/capped", "{}");
+        cluster.callApi(0, "PUT", "/v1/participants/capped/caps/EUR", "{'amount':5}");
+        cluster.waitUntil(() -> scrapeAllNodes().contains("sagaledger_net_debit_cap{"));
+    }
+
+    private String scrapeAllNodes() throws Exception {
+        StringBuilder metrics = new StringBuilder();
+        for (int node = 0; node < 5; node++) {
+            metrics.append(cluster.sendRequest(node, "GET", "/metrics", "").body());
+        }
+        return metrics.toString();
     }
 
     /** Returns the metrics of all nodes. A participant has series only on the nodes that have posted to it. */
@@ -218,12 +233,9 @@ class NodeTest {
         } finally {
             endpoint.stop(0);
         }
-        StringBuilder metrics = new StringBuilder();
-        for (int node = 0; node < 5; node++) {
-            metrics.append(cluster.sendRequest(node, "GET", "/metrics", "").body());
-        }
+        String metrics = scrapeAllNodes();
         assertThat(metrics).containsPattern("sagaledger_approval_post_failures_total\\{participant=\"failing\"} [1-9]");
-        return metrics.toString();
+        return metrics;
     }
 
     private JsonNode completeTransfer(long payer, long payee) throws Exception {

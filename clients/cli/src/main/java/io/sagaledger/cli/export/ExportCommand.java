@@ -23,14 +23,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code export} command. */
-@Command(name = "export", description = "Write transfers, entries or balances to a Parquet or CSV file.")
+@Command(name = "export", description = "Write transfers, entries, balances or settlements to a Parquet or CSV file.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int MAX_THREAD_COUNT = 32;
 
     enum Content {
         TRANSFERS,
         ENTRIES,
-        BALANCES
+        BALANCES,
+        SETTLEMENTS
     }
 
     enum Format {
@@ -47,7 +48,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--type",
             paramLabel = "TYPE",
-            description = "transfers (the default), entries, or balances, which are those at --to.")
+            description = "transfers (the default), entries, settlements, or balances, which are those at --to.")
     private Content content = Content.TRANSFERS;
 
     @Option(
@@ -69,10 +70,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--account", paramLabel = "ID", description = "Only the transfers or entries of this account.")
     private @Nullable Long accountId;
 
-    @Option(
-            names = "--window",
-            paramLabel = "ID",
-            description = "Only the transfers or entries of this settlement window.")
+    @Option(names = "--window", paramLabel = "ID", description = "Only the rows of this settlement window.")
     private @Nullable Integer windowId;
 
     @Option(
@@ -119,6 +117,11 @@ public final class ExportCommand implements Callable<Integer> {
                                             nodes,
                                             (client, query) -> client.exportEntries(query, details),
                                             ExportPage::entries));
+                case SETTLEMENTS ->
+                    writeFile(
+                            file,
+                            SettlementSource.COLUMNS,
+                            new SettlementSource(nodes, participant, SettlementSource.createFilter(range, windowId)));
                 case BALANCES ->
                     writeFile(
                             file,
@@ -139,7 +142,11 @@ public final class ExportCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--type=balances takes none of --from, --account and --allow-truncated");
         }
         if (windowId != null && (content == Content.BALANCES || (content == Content.ENTRIES && accountId != null))) {
-            throw new IllegalArgumentException("--window needs --type=transfers, or --type=entries without --account");
+            throw new IllegalArgumentException(
+                    "--window needs --type=transfers, --type=settlements, or --type=entries without --account");
+        }
+        if (content == Content.SETTLEMENTS && accountId != null) {
+            throw new IllegalArgumentException("--type=settlements takes no --account");
         }
         if (participant != null && participant.isEmpty()) {
             throw new IllegalArgumentException("--participant must not be empty");

@@ -33,6 +33,7 @@ public final class ConsoleRoutes {
             "account",
             "api",
             "audit",
+            "caps",
             "chart",
             "dom",
             "format",

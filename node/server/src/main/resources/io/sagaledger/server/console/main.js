@@ -7,6 +7,7 @@ import { getElement, getInput } from "./dom.js";
 import { formatError, setFractionDigits } from "./format.js";
 import { hasCurrentCounters, SampleHistory } from "./history.js";
 import { renderIncidents } from "./incidents.js";
+import { refreshCaps, renderCaps } from "./caps.js";
 import { refreshParticipants, renderParticipants } from "./participants.js";
 import { renderPlots } from "./plots.js";
 import { runSearch } from "./search.js";
@@ -14,6 +15,7 @@ import { renderSites, renderStaleStatus } from "./sites.js";
 import { refreshWindows } from "./windows.js";
 
 const STATUS_INTERVAL_MILLIS = 500;
+const CAPS_INTERVAL_MILLIS = 5000;
 const PARTICIPANTS_INTERVAL_MILLIS = 2000;
 const WINDOWS_INTERVAL_MILLIS = 2000;
 const AUDIT_INTERVAL_MILLIS = 5000;
@@ -111,6 +113,7 @@ async function signIn() {
   startPolling(refreshClusterMap, CLUSTER_MAP_INTERVAL_MILLIS);
   startPolling(refreshParticipants, PARTICIPANTS_INTERVAL_MILLIS);
   startPolling(refreshWindows, WINDOWS_INTERVAL_MILLIS);
+  startPolling(refreshCaps, CAPS_INTERVAL_MILLIS);
   startPolling(refreshAudit, AUDIT_INTERVAL_MILLIS);
 }
 
@@ -134,6 +137,7 @@ getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   runSearch();
 });
+getElement("cap-filter").addEventListener("input", renderCaps);
 getElement("participant-filter").addEventListener("input", renderParticipants);
 getElement("sign-out").addEventListener("click", signOut);
 getElement("deep-audit").addEventListener("click", runDeepAudit);

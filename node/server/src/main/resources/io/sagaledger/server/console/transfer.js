@@ -26,6 +26,7 @@ const WAITING_LEG_DESCRIPTION = "The money is reserved until the other legs of t
 const REASON_DESCRIPTIONS = {
   insufficient_funds: "The payer's available balance was too low.",
   limit_exceeded: "The amount exceeded the payer's limit per transfer or per day.",
+  net_debit_cap_exceeded: "The amount exceeded the headroom of the net debit cap of the payer's bank.",
   payer_frozen: "The payer's account was frozen.",
   payer_closed: "The payer's account was closed.",
   payee_not_found: "The payee's account did not exist.",
