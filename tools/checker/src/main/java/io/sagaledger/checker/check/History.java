@@ -2,6 +2,8 @@ package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.CapMovement;
+import io.sagaledger.checker.history.CapReading;
 import io.sagaledger.checker.history.CreditRace;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.Event;
@@ -45,6 +47,8 @@ final class History {
     final List<FaultInterval> faults;
     final List<SiteFault> siteFaults;
     final List<RunFailure> failures;
+    final List<CapMovement> capMovements;
+    final List<CapReading> capReadings;
     final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
@@ -71,6 +75,8 @@ final class History {
                 .toList();
         siteFaults = selectEvents(events, SiteFault.class).toList();
         failures = selectEvents(events, RunFailure.class).toList();
+        capMovements = selectEvents(events, CapMovement.class).toList();
+        capReadings = selectEvents(events, CapReading.class).toList();
         windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())

@@ -17,6 +17,7 @@ public final class HistoryChecker {
             new EntryOrderCheck(),
             new FaultIsolationCheck(),
             new WindowCheck(),
+            new CapCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),

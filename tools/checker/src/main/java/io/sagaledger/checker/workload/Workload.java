@@ -66,9 +66,14 @@ public final class Workload {
             var racer = new CreditRacer(
                     api, history, new Random(random.nextLong()), setup.selectClosedPayee() + 1, endpoint);
             racer.createAccounts(provisioner);
+            var cappedBank = new CappedBank(api, history, new Random(random.nextLong()));
             readEventsToEnd(followers);
             try (TaskGroup tasks = new TaskGroup(history)) {
                 tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
+                tasks.startTask(() -> {
+                    cappedBank.sendRequests(() -> stopped);
+                    cappedBank.payHeadroom();
+                });
                 runClients(setup, followers, racer, faults, provisioner);
             }
             if (options.delivery() != WorkloadOptions.Delivery.PUSH && puller.getMessageCount() == 0) {
