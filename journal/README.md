@@ -119,6 +119,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Rows from the gateway to apply](data-path-rows.md)
 - [Channels whose cost follows the traffic](channels.md)
 - [Holding a settlement until its credit has committed](disclosure.md)
+- [Barriers and recovery for irrevocable credits](credit-barriers.md)
 - [One ordered cycle, from a latency budget](fixed-costs.md)
 - [Ordered cycles when cores are scarce](shared-cycle.md)
 - [Latency per hop, and where the owners are](hop-latency.md)

@@ -175,6 +175,26 @@ class AttestedRecoveryTest {
         assertThat(listLosses()).extracting(Losses.Transfer::id).containsExactly(lostId);
     }
 
+    @Test
+    void removesAMissingDebitAgainAfterThePayersShardLostThatItsCreditVanished() {
+        Runnable firstRecovery = prepareRecovery(PAYER_SHARD);
+        settleTransfer("late", PAYEE);
+        cluster.advanceTime(STALL_MILLIS);
+        Runnable secondRecovery = prepareRecovery(PAYEE_SHARD);
+        cluster.deliverAllMessages();
+        firstRecovery.run();
+        assertThat(listLosses()).hasSize(1);
+        Runnable thirdRecovery = prepareRecovery(PAYER_SHARD);
+        secondRecovery.run();
+        assertThat(listLosses()).isEmpty();
+        TransferId lostId = settleTransfer("lost", PAYEE);
+        cluster.deliverAllMessages();
+
+        thirdRecovery.run();
+
+        assertThat(listLosses()).extracting(Losses.Transfer::id).containsExactly(lostId);
+    }
+
     /** Applies a credit after a recovery that lost no message, but the creation or reopening of its account. The refusal stays in transit. */
     private TransferId refuseCredit(String change) {
         if (change.equals("closed")) {

@@ -42,8 +42,9 @@ class RandomAttestedRecoveryTest {
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private SplittableRandom random;
 
+    /** The first three need a window that starts at the payee shard's earlier gap, or at a credit that the payer's shard forgot. */
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("seedCount", 40));
+        return LongStream.concat(LongStream.of(98, 263, 774), LongStream.range(0, Long.getLong("seedCount", 40)));
     }
 
     @ParameterizedTest

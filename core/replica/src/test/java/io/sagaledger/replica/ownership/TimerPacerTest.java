@@ -59,7 +59,7 @@ class TimerPacerTest {
                 continue;
             }
             remainingCount -= count;
-            workerFreeMillis = Math.max(workerFreeMillis, nowMillis + COMMIT_MILLIS + otherDelayMillis)
+            workerFreeMillis = Math.max(workerFreeMillis, (double) (nowMillis + COMMIT_MILLIS + otherDelayMillis))
                     + 1_000.0 * count / timersPerSecond;
             applyMillis.add((long) workerFreeMillis);
             maxDelayMillis = Math.max(maxDelayMillis, (long) workerFreeMillis - nowMillis - COMMIT_MILLIS);
