@@ -96,6 +96,7 @@ public final class HistoryChecker {
         client.executeAll(node, GroupChecker.createOutcomeReads(ledger.transfers()), Response.class);
         readPositions();
         client.awaitAllResponses().forEach(PositionChecker::checkZeroSum);
+        new CapProbe(client, node).checkHeadrooms("recovered");
         var windows = new WindowChecker(cluster, client);
         windows.checkTotals(ledger.transfers());
         windows.checkRecoveryMarks();
@@ -158,6 +159,9 @@ public final class HistoryChecker {
         var positions = new PositionChecker(ledger, observations, writes, versions);
         operations.forEach(positions::checkPositions);
         positions.checkFinalPositions(readPositions());
+        var capProbe = new CapProbe(client, cluster.getNodes().getFirst());
+        new CapChecker(ledger, observations, writes).checkCaps(operations, capProbe);
+        capProbe.checkHeadrooms("healed");
         var windows = new WindowChecker(cluster, client);
         windows.checkTotals(ledger.getTransfers());
         windows.checkRecoveryMarks();

@@ -9,6 +9,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -96,6 +97,7 @@ final class ResponseChecker {
             case UNAUTHORIZED -> !operation.getPrincipal().isOperator();
             // ParticipantChecker decides whether the id ranges forbid a creation.
             case FORBIDDEN -> !operation.getPrincipal().isOperator() || request instanceof CreateAccount;
+            case NET_DEBIT_CAP_EXCEEDED -> request instanceof BookSettlement settlement && settlement.amount() < 0;
             case STALE_EPOCH -> request instanceof SubmitVerdict;
             case INVALID_STATE ->
                 request instanceof AcceptHold || request instanceof RejectHold || request instanceof VoidHold;

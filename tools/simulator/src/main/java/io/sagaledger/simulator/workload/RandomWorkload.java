@@ -88,6 +88,7 @@ public final class RandomWorkload {
         fixture.createInCluster(recorder, client.chooseNode());
         var chain = new SpendingChain(recorder, client);
         chain.createAccounts();
+        new CapWorkload(client, random.split()).putCapsAndStart(recorder);
         cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
         cluster.getApprovalEndpoint()
                 .addCreditListener(notice -> observers.readEffects(notice.id(), notice.payer(), notice.payee()));

@@ -37,8 +37,7 @@ final class WorkloadFixture {
 
     private static final String APPROVING_PARTICIPANT = "approving";
     private static final String THIRD_PARTICIPANT = "third";
-    private static final List<String> PARTICIPANTS =
-            List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
+    static final List<String> PARTICIPANTS = List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
     private static final long MAX_OPENING_BALANCE = 300;
     private static final int MAX_SAGA_QUOTA = 6;
     private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
