@@ -161,11 +161,13 @@ public final class KeyLookup implements KeyScope {
         List<Probe> probes = createProbes((Request.ForKey) write, keyHash);
         boolean mayBeInHistory = false;
         for (Probe probe : probes) {
-            if (findInFlight(probe) != null) {
+            boolean mayBeStored = mightContain.test(probe.keyHash());
+            // Most retries follow their original at once, and then need no read thread.
+            if (findInFlight(probe) != null
+                    || (mayBeStored && history.findRecentTransfer(probe.keyHash(), probe) != null)) {
                 return KeyUsage.Known.USED;
             }
-            mayBeInHistory |=
-                    probe.openGroupId() != null || probe.retainedGroup() != null || mightContain.test(probe.keyHash());
+            mayBeInHistory |= mayBeStored || probe.openGroupId() != null || probe.retainedGroup() != null;
         }
         return mayBeInHistory
                 ? new KeyUsage.Unknown(reader -> probes.stream().anyMatch(probe -> probe.findInHistory(reader) != null))
