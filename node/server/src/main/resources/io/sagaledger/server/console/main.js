@@ -15,7 +15,7 @@ import { renderSites, renderStaleStatus } from "./sites.js";
 import { refreshWindows } from "./windows.js";
 
 const STATUS_INTERVAL_MILLIS = 500;
-const CAPS_INTERVAL_MILLIS = 5000;
+const CAPS_INTERVAL_MILLIS = 15_000;
 const PARTICIPANTS_INTERVAL_MILLIS = 2000;
 const WINDOWS_INTERVAL_MILLIS = 2000;
 const AUDIT_INTERVAL_MILLIS = 5000;
