@@ -21,7 +21,18 @@ public final class Metadata {
 
     private static final int JSON_ESCAPE_BYTES = 6;
 
+    private static final byte[] JSON_BYTES_BY_UTF8_BYTE = new byte[1 << Byte.SIZE];
+
+    static {
+        for (int utf8Byte = 0; utf8Byte < JSON_BYTES_BY_UTF8_BYTE.length; utf8Byte++) {
+            JSON_BYTES_BY_UTF8_BYTE[utf8Byte] = (byte) countJsonBytes(utf8Byte);
+        }
+    }
+
     private final byte[] encoded;
+
+    /** 0 until it is computed. Threads that race compute the same value. */
+    private int jsonBytes;
 
     private Metadata(byte[] encoded) {
         this.encoded = encoded;
@@ -55,14 +66,20 @@ public final class Metadata {
 
     /** Returns an upper bound of the bytes that the pairs take in JSON, which is 0 if there are none. */
     public int estimateJsonBytes() {
+        int total = jsonBytes;
+        if (total != 0 || isEmpty()) {
+            return total;
+        }
         ByteReader reader = createStringReader();
-        int total = 0;
         while (reader.hasRemaining()) {
             total += JSON_BYTES_PER_STRING;
-            for (int index = reader.skipBytes(reader.readVarInt()); index < reader.getPosition(); index++) {
-                total += countJsonBytes(encoded[index] & 0xFF);
+            int start = reader.skipBytes(reader.readVarInt());
+            int end = reader.getPosition();
+            for (int index = start; index < end; index++) {
+                total += JSON_BYTES_BY_UTF8_BYTE[encoded[index] & 0xFF];
             }
         }
+        jsonBytes = total;
         return total;
     }
 
