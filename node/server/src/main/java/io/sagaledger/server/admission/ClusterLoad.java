@@ -188,6 +188,11 @@ final class ClusterLoad {
         return participants.stream().anyMatch(participant -> participant.throttled);
     }
 
+    /** Counts only the participants that fit into the reports. */
+    int getParticipantCount() {
+        return participants.size();
+    }
+
     void forEachParticipantId(IntConsumer action) {
         participants.forEach(participant -> action.accept(participant.id));
     }

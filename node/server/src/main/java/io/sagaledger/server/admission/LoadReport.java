@@ -25,7 +25,8 @@ record LoadReport(
         long baselineRate,
         long backlogGrowthRate,
         List<Usage> usages) {
-    static final int MAX_USAGE_COUNT = 256;
+    /** The share is too high by the part of the load that the reports omit. */
+    static final int MAX_USAGE_COUNT = 1_024;
 
     enum Flag {
         /** The node has a delay or applies a limit, and therefore needs the others' reports. */

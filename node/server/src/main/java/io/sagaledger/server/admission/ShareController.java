@@ -21,12 +21,16 @@ final class ShareController {
 
     private static final double MIN_SHARE = 100.0 * ParticipantQueue.WRITE_COST;
 
+    /** Bounds the minimum shares of all participants together, which with thousands would exceed any cluster's capacity. */
+    private static final double MAX_SUM_OF_MIN_SHARES = 5_000.0 * ParticipantQueue.WRITE_COST;
+
     private final DelayLimit overloadLimit = new DelayLimit(OVERLOAD_DELAY_NANOS);
     private final DelayLimit dominanceLimit = new DelayLimit(DOMINANCE_DELAY_NANOS);
     private final FloodDetector floodDetector = new FloodDetector();
     private Flood flood = Flood.NONE;
     private double share = Double.POSITIVE_INFINITY;
     private double overloadShare = Double.POSITIVE_INFINITY;
+    private double minShare = MIN_SHARE;
     private boolean overloadLimitLower;
 
     /** Whether the overload limit has throttled a steady load at this node since the last update. */
@@ -62,7 +66,8 @@ final class ShareController {
         flood = limit.isActive() ? floodDetector.findFlood(load, limit.estimateMaxServedRate()) : Flood.NONE;
         // A limited flood may no longer have the highest admitted rate.
         double dominanceShare = Math.max(drainShare, Math.max(load.computeProtectedRate(), flood.sumOtherRates()));
-        share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
+        minShare = Math.min(MIN_SHARE, MAX_SUM_OF_MIN_SHARES / Math.max(1, load.getParticipantCount()));
+        share = Math.max(minShare, Math.min(overloadShare, dominanceShare));
         overloadLimitLower = overloadShare < dominanceShare;
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
     }
@@ -107,7 +112,7 @@ final class ShareController {
     }
 
     private double adjustShare(int participantId, double equalShare) {
-        return Math.max(MIN_SHARE, flood.adjustShare(participantId, equalShare));
+        return Math.max(minShare, flood.adjustShare(participantId, equalShare));
     }
 
     boolean isBelowHeaviest(int participantId) {

@@ -43,6 +43,22 @@ class AdmissionControllerTest {
         assertThat(countRefusals(clients)).isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000,1", "1100,5", "3000,1"})
+    void boundsTheBacklogOfThousandsOfEqualParticipants(int clientCount, int nodeCount) {
+        List<Client> clients = addClients(clientCount, 3 * CAPACITY_PER_SECOND);
+        for (int index = 0; index < clientCount; index++) {
+            clients.get(index).nodeCount = nodeCount;
+            clients.get(index).firstNode = index % (6 - nodeCount);
+        }
+        cluster.runForSeconds(6);
+
+        cluster.runForSeconds(4);
+
+        assertThat(cluster.servedCount).isGreaterThan(0.9 * 4 * CAPACITY_PER_SECOND);
+        assertThat(cluster.maxDelayMillis).isLessThan(300);
+    }
+
     @Test
     void throttlesNothingAfterAStepToNinetyPercentAndACollectorPause() {
         List<Client> clients = addClients(10, CAPACITY_PER_SECOND * 9 / 10);
