@@ -91,8 +91,9 @@ final class PushEndpoint {
         }
         if (status == Post.Status.ANSWERED) {
             backoffNanos = 0;
-            if (!post.batches.isEmpty()) {
-                isStalled = false;
+            isStalled &= post.batches.isEmpty();
+            // Many endpoints answer notices at once, however long they take to decide.
+            if (post.hasRequests()) {
                 answerTimes.recordDuration(nowNanos - post.startNanos);
             }
         } else if (status != Post.Status.REFUSED && post.startNanos > backoffStartNanos) {

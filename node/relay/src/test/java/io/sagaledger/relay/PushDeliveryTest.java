@@ -119,6 +119,23 @@ class PushDeliveryTest {
     }
 
     @Test
+    void ignoresTheAnswerTimesOfNoticesWhenItJudgesARequest() {
+        Batch first = cluster.sendRequest(0, BANK);
+        cluster.runFor(900);
+        posts.getLast().callback().accept(RelayCluster.createApproval(first));
+        for (int count = 0; count < 40; count++) {
+            cluster.addNotice(0, BANK);
+            cluster.runFor(110);
+            posts.getLast().end(Post.Status.ANSWERED);
+        }
+
+        Batch second = cluster.sendRequest(0, BANK);
+        cluster.runFor(1_500);
+
+        assertThat(second.events).isEmpty();
+    }
+
+    @Test
     void failsABatchWhoseResultIsLostAlthoughAnotherOfItsFrameStaysOpen() {
         List<Batch> batches = IntStream.rangeClosed(1, 30)
                 .mapToObj(bank -> cluster.addRequest(0, bank, MergeGroup.NEW, 1))
