@@ -42,7 +42,7 @@ final class BenchOptions {
     private static final int DEFAULT_PARTICIPANT_COUNT = 8;
     private static final int DEFAULT_BANK_COUNT = 1_000;
     private static final int MAX_BANK_COUNT = 3_000;
-    private static final int PAYMENTS_PER_SECOND_PER_THREAD = 8_000;
+    private static final int PAYMENTS_PER_SECOND_PER_THREAD = 5_000;
     private static final int MAX_RATE = 100_000_000;
     private static final int MAX_BURST_FACTOR = 1000;
     private static final int MAX_PAYER_SKEW = 10;

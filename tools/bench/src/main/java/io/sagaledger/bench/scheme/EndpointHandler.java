@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -39,6 +40,10 @@ import java.util.stream.Collectors;
 @ChannelHandler.Sharable
 final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int MAX_BODY_BYTES = 2 << 20;
+
+    /** One listener serves all banks. With Netty's 16, posts wait in its backlog and time out, which causes further connections. */
+    private static final int MAX_ACCEPTS_PER_TICK = 4_096;
+
     private static final String DECLINED_SUFFIX =
             "\",\"verdict\":\"declined\",\"reason_code\":\"" + PaymentReference.DECLINE_CODE + "\"}\n";
     private static final Pattern SIGNATURE_TIME = Pattern.compile("t=(\\d{1,18})");
@@ -66,6 +71,9 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         Channel server = new ServerBootstrap()
                 .group(pool.getEventLoops())
                 .channel(NioServerSocketChannel.class)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_TICK))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
