@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.cli.ExportFiles;
 import io.sagaledger.cli.compatibility.ApiClient.ApiResponse;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.Window;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
@@ -158,6 +159,32 @@ abstract class StoredStateChecks {
     void exportsHistoryThatReconcilesEveryBalance(@TempDir Path outputDirectory) throws Exception {
         try (var client = new SagaledgerClient(cluster.readClusterFile().createClientConfig())) {
             new ExportFiles(cluster.getDirectory(), outputDirectory).assertReconciled(client, null);
+        }
+    }
+
+    @Test
+    @Order(3)
+    void putsOnlyThePaymentsThatEndedSinceTheUpgradeInTheFirstWindow(@TempDir Path outputDirectory) throws Exception {
+        var files = new ExportFiles(cluster.getDirectory(), outputDirectory);
+        try (var client = new SagaledgerClient(cluster.readClusterFile().createClientConfig())) {
+            Window first = client.closeWindow(1).join();
+
+            assertThat(Instant.parse(first.openedAt())).isAfter(getStoredTime());
+            String query =
+                    "SELECT count(*), sum(captured_amount) FROM %s WHERE state = 'completed' AND payer IS NOT NULL AND payee IS NOT NULL AND epoch_ms(ended_at) > %d";
+            List<String> expected = List.of("%d|%d"
+                    .formatted(
+                            first.positions().stream()
+                                    .mapToLong(Window.Position::sentCount)
+                                    .sum(),
+                            first.positions().stream()
+                                    .mapToLong(position -> position.received().longValueExact())
+                                    .sum()));
+            assertThat(ExportFiles.queryRows(query.formatted(files.exportTable("first.parquet", "--window=1"), 0)))
+                    .isEqualTo(expected);
+            long downtimeMillis = getStoredTime().plus(DOWNTIME.dividedBy(2)).toEpochMilli();
+            assertThat(ExportFiles.queryRows(query.formatted(files.exportTable("all.parquet"), downtimeMillis)))
+                    .isEqualTo(expected);
         }
     }
 
