@@ -243,6 +243,19 @@ class WindowTest {
 
         assertThat(new WindowFixture(large).closeWindow(1).listPositions()).hasSize(300);
         new WindowFixture(large).assertTotalsEqualExport(1);
+        for (PositionTable.CountedPosition expected :
+                new WindowFixture(large).readWindow(1).listPositions()) {
+            View own = new WindowFixture(large)
+                    .callRoute(
+                            Principal.OPERATOR,
+                            GetWindow.SPEC,
+                            Map.of(
+                                    Field.ID,
+                                    1L,
+                                    Field.PARTICIPANT,
+                                    expected.position().participant()));
+            assertThat(((Response.Window) own).listPositions()).containsExactly(expected);
+        }
     }
 
     @Test

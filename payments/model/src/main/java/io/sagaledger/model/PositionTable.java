@@ -10,7 +10,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,12 +139,15 @@ public final class PositionTable {
         return copy.toArray();
     }
 
-    /** Like {@link #copyRows()}, in parts of up to {@code maxRowCount} rows. */
-    public List<long[]> splitRows(int maxRowCount) {
-        int partLength = maxRowCount * columnCount;
-        return IntStream.iterate(0, start -> start < rows.size(), start -> start + partLength)
-                .mapToObj(start -> Arrays.copyOfRange(rows.buffer, start, Math.min(rows.size(), start + partLength)))
-                .toList();
+    /** Like {@link #copyRows()}, in {@code partCount} parts. {@code partSelector} maps a participant id to the index of its part. */
+    public List<long[]> splitRows(int partCount, IntUnaryOperator partSelector) {
+        List<LongArrayList> parts =
+                Stream.generate(LongArrayList::new).limit(partCount).toList();
+        for (int offset = 0; offset < rows.size(); offset += columnCount) {
+            parts.get(partSelector.applyAsInt((int) (rows.get(offset + KEY) >>> Integer.SIZE)))
+                    .add(rows.buffer, offset, columnCount);
+        }
+        return parts.stream().map(LongArrayList::toArray).toList();
     }
 
     /** Decodes the result of {@code copyRows}, in the order of participant and currency. */

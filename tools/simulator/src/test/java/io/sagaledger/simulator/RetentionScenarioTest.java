@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
+import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.window.CloseWindow;
+import io.sagaledger.model.operation.window.GetWindowTotals;
 import io.sagaledger.simulator.history.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +60,24 @@ class RetentionScenarioTest {
         assertThat(((Response.Transfer) reuse.getResponse()).id()).isNotEqualTo(original.id());
         assertThat(scenario.executeTransfer("s1n1", transfer)).isEqualTo(reuse.getResponse());
         assertThat(scenario.executeTransfer("s5n1", transfer)).isEqualTo(reuse.getResponse());
+    }
+
+    @Test
+    void keepsTheTotalsOfAWindowAsLongAsItsHistory() {
+        scenario.executeRequest("s1n1", new CloseWindow(1));
+        var read = new GetWindowTotals(0, 1, Response.Positions.ALL_PARTICIPANTS);
+        var totals = (Response.WindowTotals) scenario.executeRequest("s5n1", read);
+        assertThat(totals.rows().values()).isNotEmpty();
+        fillHistorySegment();
+
+        checkpointFollowersAfter(RETENTION_MILLIS - MARGIN_MILLIS);
+        assertThat(scenario.executeRequest("s5n1", read)).isEqualTo(totals);
+
+        checkpointFollowersAfter(2 * MARGIN_MILLIS);
+        assertThat(scenario.executeRequest("s5n1", read)).isEqualTo(new Response.WindowTotals(null));
+        var export = new ExportHistory(0, ExportHistory.Content.TRANSFERS, TimeRange.ALL, null, 0, 1, 10, null, true);
+        assertThat(((Response.ExportPage) scenario.executeRequest("s5n1", export)).truncated())
+                .isTrue();
     }
 
     /** Lets every replica of the payer's shard except its owner delete the history that has expired after {@code elapsedMillis}. */

@@ -6,7 +6,6 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.WindowRegistry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ParticipantRows;
-import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -91,9 +90,8 @@ record WindowOperations(MachineState state) {
         KeyHasher hasher = state.context.getKeyHasher();
         return caller.readInBulk(history -> {
             WindowRecord record = WindowRecord.findByWindow(history, hasher, window);
-            PositionTable totals = record == null ? null : record.readTotals(history);
-            return new Response.WindowTotals(
-                    totals == null ? null : new ParticipantRows(Map.of(), totals.copyRows(participantId)));
+            long[] rows = record == null ? null : record.readTotals(history, participantId);
+            return new Response.WindowTotals(rows == null ? null : new ParticipantRows(Map.of(), rows));
         });
     }
 

@@ -9,6 +9,8 @@ import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -95,14 +97,15 @@ public final class HistoryAppender {
     /** Records the range and the {@code totals} of a window that this shard has sealed. */
     public void appendWindow(int window, long startOffset, PositionTable totals) {
         long endOffset = history.getNextOffset();
-        int partCount = 0;
-        for (long[] rows : totals.splitRows(WindowRecord.MAX_ROWS_PER_PART)) {
+        List<Long> partOffsets = new ArrayList<>();
+        for (long[] rows : WindowRecord.splitTotals(totals)) {
             record.clear();
             WindowRecord.writePart(rows, record);
-            appendIndexedRecord(WindowRecord.hashKey(context.getKeyHasher(), window, ++partCount));
+            partOffsets.add(
+                    appendIndexedRecord(WindowRecord.hashKey(context.getKeyHasher(), window, partOffsets.size() + 1)));
         }
         record.clear();
-        new WindowRecord(window, startOffset, endOffset, partCount, context.getTimeMillis()).writeTo(record);
+        new WindowRecord(window, startOffset, endOffset, partOffsets, context.getTimeMillis()).writeTo(record);
         appendIndexedRecord(WindowRecord.hashKey(context.getKeyHasher(), window, 0));
     }
 

@@ -6,10 +6,8 @@ import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.api.RouteCall;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a window from the control shard and, if it is closed, sums the totals of all account shards. */
@@ -52,24 +50,47 @@ public record WindowCall(
         int participantId = participant == null
                 ? Response.Positions.ALL_PARTICIPANTS
                 : namesById.keySet().iterator().next();
-        call.submitRequests(
-                IntStream.range(0, shardCount)
-                        .mapToObj(shard -> new GetWindowTotals(shard, window, participantId))
-                        .toList(),
-                parts -> callback.accept(sumTotals(state, namesById, parts)));
+        var sum = new TotalsSum(state, namesById, shardCount, callback);
+        call.runFanOut(shardCount, () -> {
+            for (int shard = 0; shard < shardCount; shard++) {
+                call.submitRequest(
+                        call.getPrincipal(), new GetWindowTotals(shard, window, participantId), sum::addPart);
+            }
+        });
     }
 
-    private static Response sumTotals(SettlementWindow state, Map<Integer, String> namesById, List<Response> parts) {
-        PositionTable totals = PositionTable.createWithCounts();
-        for (Response part : parts) {
-            if (!(part instanceof Response.WindowTotals(ParticipantRows rows))) {
-                return part;
-            }
-            if (rows == null) {
-                return new Response.Window(state);
-            }
-            totals.addRows(rows.values());
+    /** Adds each part when it arrives, because the parts of hundreds of shards with thousands of participants exceed 100 MB. */
+    private static final class TotalsSum {
+        private final SettlementWindow state;
+        private final Map<Integer, String> namesById;
+        private final Consumer<Response> callback;
+        private final PositionTable totals = PositionTable.createWithCounts();
+        private int pendingCount;
+
+        /** A problem, or the window without totals if a shard has deleted its part. */
+        private @Nullable Response incompleteResult;
+
+        TotalsSum(SettlementWindow state, Map<Integer, String> namesById, int partCount, Consumer<Response> callback) {
+            this.state = state;
+            this.namesById = namesById;
+            this.callback = callback;
+            pendingCount = partCount;
         }
-        return new Response.Window(state, new ParticipantRows(namesById, totals.copyRows()));
+
+        void addPart(Response part) {
+            if (!(part instanceof Response.WindowTotals(ParticipantRows rows))) {
+                incompleteResult = part;
+            } else if (rows == null) {
+                incompleteResult = new Response.Window(state);
+            } else {
+                totals.addRows(rows.values());
+            }
+            if (--pendingCount == 0) {
+                callback.accept(
+                        incompleteResult != null
+                                ? incompleteResult
+                                : new Response.Window(state, new ParticipantRows(namesById, totals.copyRows())));
+            }
+        }
     }
 }
