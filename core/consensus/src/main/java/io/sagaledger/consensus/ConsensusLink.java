@@ -135,6 +135,13 @@ final class ConsensusLink {
         return isReceiving() && !time.hasElapsed(echo.sendNanos(), Timeouts.ECHO_NANOS);
     }
 
+    /** Returns whether the peer has missed no heartbeat, and needs no catch-up budget. */
+    boolean isSteady() {
+        return isConnected()
+                && !time.hasElapsed(receiveNanos, 2 * Timeouts.HEARTBEAT_NANOS)
+                && time.hasElapsed(catchUpNanos, Timeouts.RETRY_NANOS);
+    }
+
     /** Queues {@code envelope} until the next flush. A failed peer gets heartbeats only. */
     void enqueueMessage(Envelope envelope) {
         if (isReceiving()) {

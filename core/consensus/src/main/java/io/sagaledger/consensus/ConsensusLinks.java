@@ -85,6 +85,15 @@ final class ConsensusLinks {
         return silenceNanos;
     }
 
+    boolean areAllSteady() {
+        for (ConsensusLink link : links.values()) {
+            if (!link.isSteady()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     boolean isNodeDegraded() {
         return degradation.isDegraded();
     }

@@ -21,6 +21,9 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private static final long READ_ROUND_INTERVAL_NANOS = 5 * Timeouts.MILLISECOND_NANOS;
 
+    /** While the node is {@linkplain #isSteady steady}, the replicas' timers only renew leases, which they do at this interval. */
+    private static final long STEADY_TICK_INTERVAL_NANOS = 3 * TICK_INTERVAL_NANOS;
+
     private static final long COMMIT_RECORD_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND_NANOS;
 
     private final NodeContext node;
@@ -39,6 +42,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private Consumer<FencedReplica> fenceHandler = _ -> {};
     private long commitRecordNanos;
     private long tickNanos;
+    private long replicaTickNanos;
     private long readRoundId;
     private long readRoundNanos;
     private boolean readRequested;
@@ -129,6 +133,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private void observePeer(int sourceNode, ConsensusLink link, Frame frame) {
         int site = NodeIds.getSite(sourceNode);
         if (link.recordFrame(frame, node.config.bootNonce())) {
+            node.markUnsteady();
             replicas.values().forEach(replica -> replica.observePeer(site));
         }
         if (link.isConnected()) {
@@ -198,6 +203,10 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick(replicas.values());
+        if (isSteady() && !node.time.hasElapsed(replicaTickNanos, STEADY_TICK_INTERVAL_NANOS)) {
+            return;
+        }
+        replicaTickNanos = tickNanos;
         List<RaftReplica> dueReplicas = ticks.selectDueReplicas(replicas.values(), tickNanos);
         if (ticks.isRoundComplete()) {
             recordLogMemory();
@@ -209,14 +218,21 @@ public final class ConsensusNode implements ConsensusCommands {
         }
     }
 
+    /** Returns whether no timeout can expire before the next steady tick, and no election, transfer or catch-up is in progress. */
+    private boolean isSteady() {
+        return node.time.hasElapsed(node.unsteadyNanos, Timeouts.RETRY_NANOS)
+                && node.getHealth() == Health.HEALTHY
+                && node.links.areAllSteady();
+    }
+
     private void recordLogMemory() {
         node.groupCount = Math.max(1, replicas.values().size());
-        node.config
-                .logMemory()
-                .recordUsage(replicas.values().stream()
-                        .map(replica -> replica.getState().log)
-                        .mapToLong(log -> log.countBytes(0, log.getLastIndex()))
-                        .sum());
+        long usedBytes = 0;
+        for (RaftReplica replica : replicas.values()) {
+            RaftLog log = replica.getState().log;
+            usedBytes += log.countBytes(0, log.getLastIndex());
+        }
+        node.config.logMemory().recordUsage(usedBytes);
     }
 
     private void persistCommitRecords() {

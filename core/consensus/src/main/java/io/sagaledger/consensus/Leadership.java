@@ -167,7 +167,7 @@ final class Leadership {
         }
     }
 
-    private boolean isTransferring() {
+    boolean isTransferring() {
         return transferSite != NodeIds.NONE;
     }
 

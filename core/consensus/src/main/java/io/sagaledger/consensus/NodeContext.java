@@ -26,6 +26,9 @@ final class NodeContext {
     /** The number of local replicas at the last tick, at least 1. */
     int groupCount = 1;
 
+    /** The last time at which a replica needed its timers at every tick. */
+    long unsteadyNanos;
+
     PlannedRecovery plannedRecovery = PlannedRecovery.NONE;
 
     /** See {@link ConsensusNode#setTailHandler}. */
@@ -44,6 +47,10 @@ final class NodeContext {
 
     void setDrained(Set<Integer> nodes) {
         drainedNodes = Set.copyOf(nodes);
+    }
+
+    void markUnsteady() {
+        unsteadyNanos = time.getNanos();
     }
 
     void markStopping() {

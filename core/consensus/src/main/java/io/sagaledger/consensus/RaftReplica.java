@@ -56,8 +56,10 @@ final class RaftReplica {
 
     void onEnvelope(int site, Envelope envelope) {
         requestReplication();
-        publicationNeeded |=
-                !(envelope.message() instanceof Message.Append || envelope.message() instanceof Message.Ack);
+        if (!isDataMessage(envelope.message())) {
+            publicationNeeded = true;
+            node.markUnsteady();
+        }
         // The summaries bring both sides to one generation, or fence the older one. Until then their logs are not
         // comparable.
         if (state.generations.isFenced()
@@ -72,6 +74,14 @@ final class RaftReplica {
                 routeTermMessage(site, envelope.message());
             }
         }
+    }
+
+    /** Returns whether {@code message} is one of those that a group exchanges under a stable leader. */
+    private static boolean isDataMessage(Message message) {
+        return message instanceof Message.Ack
+                || message instanceof Message.Append
+                || message instanceof Message.ReadRequest
+                || message instanceof Message.ReadReply;
     }
 
     private void routeRecoveryMessage(int site, Message message) {
@@ -275,6 +285,16 @@ final class RaftReplica {
         } else if (recovery == null) {
             election.onTick();
         }
+        if (!isSteady()) {
+            node.markUnsteady();
+        }
+    }
+
+    /** Returns whether all five replicas are healthy, and this one has a leader that is not transferring the group. */
+    private boolean isSteady() {
+        return getSummary().health() == Health.HEALTHY
+                && Integer.bitCount(state.members.getSiteMask(peer -> peer == Health.HEALTHY)) == SITE_COUNT - 1
+                && (leadership == null ? followerLease.hasConnectedLeader() : !leadership.isTransferring());
     }
 
     void flushOutput() {

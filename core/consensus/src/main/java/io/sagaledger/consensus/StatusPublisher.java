@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Publishes a replica's state when it changes: a summary to its peers and a status to its state machine. */
 final class StatusPublisher {
     /** Lease renewals smaller than this are not published, to limit calls across threads. */
-    private static final long MIN_RENEWAL_NANOS = 40 * Timeouts.MILLISECOND_NANOS;
+    private static final long MIN_RENEWAL_NANOS = 20 * Timeouts.MILLISECOND_NANOS;
 
     private final RaftState state;
     private final FollowerLease followerLease;
@@ -82,6 +82,7 @@ final class StatusPublisher {
         if (!currentSummary.equals(summary)) {
             summary = currentSummary;
             state.node.links.onSummaryChanged();
+            state.node.markUnsteady();
         }
         GroupStatus status = createStatus(leadership);
         if (publishedStatus == null || isSignificantChange(publishedStatus, status)) {

@@ -53,6 +53,29 @@ class FailoverTest {
         assertThat(cluster.getNode(site).statuses.values()).noneMatch(GroupStatus::hasQuorum);
     }
 
+    /** A steady node runs its replicas' timers less often. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsLeasesAheadOfPauseWhileSteady(boolean loaded) {
+        var cluster = TestCluster.startBalanced(1, SITE_COUNT);
+        if (loaded) {
+            cluster.startLoad(10, 5_000);
+        }
+        cluster.runFor(2_000);
+
+        long minRemainingNanos = Long.MAX_VALUE;
+        for (int elapsedMillis = 0; elapsedMillis < 2_000; elapsedMillis++) {
+            cluster.runFor(1);
+            for (int group = 0; group < SITE_COUNT; group++) {
+                TestNode owner = cluster.getNode(cluster.findOwner(group));
+                minRemainingNanos = Math.min(
+                        minRemainingNanos, owner.statuses.get(group).leaseExpiryNanos() - owner.getMonotonicNanos());
+            }
+        }
+
+        assertThat(minRemainingNanos).isGreaterThan(200 * Timeouts.MILLISECOND_NANOS);
+    }
+
     @Test
     void returnsGroupsOneAtATimeAfterRestart() {
         var cluster = TestCluster.startBalanced(2, GROUP_COUNT);
