@@ -79,6 +79,8 @@ final class WalFilePool {
             spare.file().write(offset, ZEROS, 0, Math.min(ZEROS.length, sizeBytes - offset));
         }
         spare.file().sync();
+        // Linux would keep the zeros in units of 64 KiB, and count a whole unit as written by each batch.
+        spare.file().evictFromCache(0, sizeBytes);
         spareFiles.add(spare);
     }
 
