@@ -271,6 +271,7 @@ final class NodeReplicas {
                                         threads.getBatchingDelayNanos(),
                                         threads.getUtilization()));
                         threads.storageReads.flushTasks();
+                        host.setBatchingIntervalNanos(threads.getEntryIntervalNanos());
                         long deadlineNanos = host.flushOutput();
                         context.requests.flushResponses(hostConfig.worker());
                         return deadlineNanos;

@@ -4,8 +4,6 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps a least interval between the polls of an event loop that has no queued task. Neither input nor new tasks wake the
@@ -13,18 +11,18 @@ import java.util.function.LongSupplier;
  */
 final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
-    private final LongSupplier intervalNanos;
+    private final PollPacer pacer;
     private long lastPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate, LongSupplier intervalNanos) {
+    PacedIoHandler(IoHandler delegate, PollPacer pacer) {
         this.delegate = delegate;
-        this.intervalNanos = intervalNanos;
+        this.pacer = pacer;
     }
 
     @Override
     public int run(IoHandlerContext context) {
         if (context.canBlock()) {
-            LockSupport.parkNanos(lastPollNanos + intervalNanos.getAsLong() - System.nanoTime());
+            pacer.awaitNextPoll(lastPollNanos);
             lastPollNanos = System.nanoTime();
         }
         return delegate.run(context);
@@ -32,6 +30,7 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public void initialize() {
+        pacer.addCurrentThread();
         delegate.initialize();
     }
 

@@ -113,6 +113,11 @@ public final class ShardHost implements ConsensusListener {
         context.setReplicaCount(replicas.getAll().size());
     }
 
+    /** Raises the least time between two entries of a shard to {@code intervalNanos}, which follows the node's load. */
+    public void setBatchingIntervalNanos(long intervalNanos) {
+        context.setBatchingIntervalNanos(intervalNanos);
+    }
+
     public void setTopology(Topology topology) {
         for (int shard = 0; shard < topology.sharding().getGroupCount(); shard++) {
             if (isLocalShard(topology, shard) != isLocalShard(context.getTopology(), shard)) {

@@ -29,6 +29,7 @@ public final class HostContext {
     private @Nullable PeerLink[] linksByAddress = new PeerLink[0];
     private Topology topology;
     private int replicaCount;
+    private long batchingIntervalNanos;
     private long nowNanos;
     private long clusterTimeOffsetMillis;
     private long lastUniqueId;
@@ -72,11 +73,14 @@ public final class HostContext {
         this.replicaCount = replicaCount;
     }
 
+    public void setBatchingIntervalNanos(long intervalNanos) {
+        batchingIntervalNanos = intervalNanos;
+    }
+
     /** Returns the least time between two entries of a shard, unless the first is full. */
     public long getEntryIntervalNanos() {
-        return Math.max(
-                config.entryIntervalNanos(),
-                Math.clamp(replicaCount * ENTRY_INTERVAL_NANOS_PER_REPLICA, 1, MAX_SCALED_ENTRY_INTERVAL_NANOS));
+        long scaledNanos = Math.max(batchingIntervalNanos, replicaCount * ENTRY_INTERVAL_NANOS_PER_REPLICA);
+        return Math.max(config.entryIntervalNanos(), Math.clamp(scaledNanos, 1, MAX_SCALED_ENTRY_INTERVAL_NANOS));
     }
 
     public int getSite() {

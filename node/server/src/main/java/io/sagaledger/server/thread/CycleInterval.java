@@ -8,10 +8,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class CycleInterval {
     /** What a transfer may spend waiting for the next cycle, in all nodes together. */
-    static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
+    static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(21);
 
-    /** A transfer waits for half an interval about twelve times. */
-    private static final int INTERVALS_PER_TRANSFER = 6;
+    /** A transfer waits for half an interval about fourteen times. */
+    private static final int INTERVALS_PER_TRANSFER = 7;
 
     static final long BUDGET_INTERVAL_NANOS = LATENCY_BUDGET_NANOS / INTERVALS_PER_TRANSFER;
     static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -27,6 +27,8 @@ final class CycleInterval {
 
     /** A write waits for the cycles of its origin, its owner and a follower, and for a sync. */
     private static final int INTERVALS_PER_COMMIT = 4;
+
+    private static final int CYCLES_PER_ENTRY = 2;
 
     /** The weight of the newest sample. */
     private static final double SAMPLE_GAIN = 0.2;
@@ -69,6 +71,23 @@ final class CycleInterval {
     /** Returns how much a long interval adds to a commit. Refusing work would hardly reduce it, so it is no sign of overload. */
     long getBatchingDelayNanos() {
         return INTERVALS_PER_COMMIT * Math.max(0, intervalNanos - LONG_INTERVAL_NANOS);
+    }
+
+    /**
+     * Returns the timeout of an API thread's pause. With long cycles and many open requests, it outlasts a cycle, which ends the pause when its
+     * responses are queued. Those then wait for no poll, which makes up for the longer wait of the requests.
+     */
+    long computeApiPauseNanos(long batchingNanos) {
+        return isLong() && batchingNanos >= LONG_INTERVAL_NANOS / 2 ? 2 * intervalNanos : batchingNanos;
+    }
+
+    boolean isLong() {
+        return intervalNanos >= LONG_INTERVAL_NANOS;
+    }
+
+    /** Returns the least time between two entries of a shard. A transfer waits for two entries, but for fourteen cycles. */
+    long getEntryIntervalNanos() {
+        return intervalNanos < BUDGET_INTERVAL_NANOS ? 0 : CYCLES_PER_ENTRY * intervalNanos;
     }
 
     long getNanos() {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 final class CycleScheduler<C> {
     /** Inline workers run one after the other. Beyond this, that delays each hop by more than their wakeups would. */
-    private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final LongSupplier interval;
     private final Actor<C> consensus;
@@ -32,6 +32,7 @@ final class CycleScheduler<C> {
     private final CycleBarrier barrier = new CycleBarrier();
     private final PeerLoop peerLoop;
     private final AtomicLong unsampledCycleCount = new AtomicLong();
+    private volatile Runnable responseAction = () -> {};
     private long sampleNanos = System.nanoTime();
 
     /** {@code interval} gives the least nanoseconds between two cycles. {@code flushLog} passes committed entries to the workers and starts a WAL sync. The flusher of {@code consensus} sends frames. */
@@ -68,6 +69,11 @@ final class CycleScheduler<C> {
         for (WorkerThread thread : workerThreads) {
             thread.stopThread();
         }
+    }
+
+    /** Sets what each cycle runs once the workers have queued their responses. */
+    void setResponseAction(Runnable action) {
+        responseAction = action;
     }
 
     EventLoop getEventLoop() {
@@ -121,11 +127,12 @@ final class CycleScheduler<C> {
         long intervalNanos = interval.getAsLong();
         consensus.runTasksThen(flushLog);
 
-        // Half of the cycle remains for the sockets and consensus.
-        runWorkers(allowsInline ? Math.min(intervalNanos / 2, MAX_INLINE_NANOS) : -1);
+        // A quarter of the cycle remains for the sockets and consensus.
+        runWorkers(allowsInline ? Math.min(intervalNanos * 3 / 4, MAX_INLINE_NANOS) : -1);
         long endNanos = startNanos + intervalNanos;
         barrier.awaitParties(endNanos);
         workerThreads.forEach(WorkerThread::endCycle);
+        responseAction.run();
 
         consensus.tryRunCycle();
         peerLoop.runQueuedTasks();

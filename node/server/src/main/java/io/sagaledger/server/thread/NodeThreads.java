@@ -10,6 +10,7 @@ import io.sagaledger.server.timing.Phase;
 import io.sagaledger.server.timing.PhaseTimes;
 import io.sagaledger.server.timing.ThreadKind;
 import io.sagaledger.server.timing.ThreadTimes;
+import io.sagaledger.transport.PollPacer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The consensus, worker, relay, storage and timer threads of a node. An uncaught error on any of them is fatal. */
@@ -85,8 +87,23 @@ public final class NodeThreads {
         return cycles.getEventLoop();
     }
 
+    /** Returns the pacer of the API threads. {@code batchingNanos} gives the pause that their open requests justify. */
+    public PollPacer createApiPacer(LongSupplier batchingNanos) {
+        var pacer = new PollPacer(() -> cycleInterval.computeApiPauseNanos(batchingNanos.getAsLong()));
+        cycles.setResponseAction(() -> {
+            if (cycleInterval.isLong()) {
+                pacer.endPauses();
+            }
+        });
+        return pacer;
+    }
+
     public long getBatchIntervalNanos() {
         return cycleInterval.getNanos();
+    }
+
+    public long getEntryIntervalNanos() {
+        return cycleInterval.getEntryIntervalNanos();
     }
 
     public long getBatchingDelayNanos() {

@@ -52,6 +52,26 @@ class CycleIntervalTest {
         assertThat(configured.getNanos()).isEqualTo(30 * MILLISECOND);
     }
 
+    @Test
+    void spacesEntriesOnlyUnderLoad() {
+        recordSamples(interval, IDLE);
+        assertThat(interval.getEntryIntervalNanos()).isZero();
+
+        recordSamples(interval, BUSY);
+        assertThat(interval.getEntryIntervalNanos()).isEqualTo(2 * CycleInterval.BUDGET_INTERVAL_NANOS);
+    }
+
+    @Test
+    void pausesApiThreadForWholeCycleOnlyWithLongCyclesAndManyOpenRequests() {
+        recordSamples(interval, BUSY);
+        assertThat(interval.computeApiPauseNanos(8 * MILLISECOND)).isEqualTo(8 * MILLISECOND);
+
+        recordSamples(interval, SCARCE);
+        assertThat(interval.computeApiPauseNanos(0)).isZero();
+        assertThat(interval.computeApiPauseNanos(MILLISECOND / 2)).isEqualTo(MILLISECOND / 2);
+        assertThat(interval.computeApiPauseNanos(8 * MILLISECOND)).isEqualTo(2 * interval.getNanos());
+    }
+
     private static void recordSamples(CycleInterval target, CycleInterval.Sample sample) {
         IntStream.range(0, 100).forEach(_ -> target.recordSample(sample));
     }
