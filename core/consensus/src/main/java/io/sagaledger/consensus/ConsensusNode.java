@@ -41,6 +41,8 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private Consumer<FencedReplica> fenceHandler = _ -> {};
     private long commitRecordNanos;
+    private long nextSyncNanos = Long.MIN_VALUE;
+    private long nextApplyNanos = Long.MIN_VALUE;
     private long tickNanos;
     private long replicaTickNanos;
     private long readRoundId;
@@ -159,11 +161,23 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(tickNanos, TICK_INTERVAL_NANOS)) {
             runTimers();
         }
+        long clockNanos = node.time.toClockNanos(node.time.getNanos());
+        node.delivers = clockNanos >= nextApplyNanos;
+        if (node.delivers) {
+            long interval = Math.max(1, io.sagaledger.codec.Knobs.applyUs * 1000);
+            nextApplyNanos = (Math.floorDiv(clockNanos, interval) + 1) * interval;
+            node.unflushedGroups.or(node.undeliveredGroups);
+            node.undeliveredGroups.clear();
+        }
         flushReplicas();
         if (walReleaseNeeded) {
             releaseWalPrefix();
         }
-        node.wal.requestSync();
+        if (clockNanos >= nextSyncNanos && node.wal.needsSyncRequest()) {
+            node.wal.requestSync();
+            long interval = Math.max(1, io.sagaledger.codec.Knobs.syncUs * 1000);
+            nextSyncNanos = (Math.floorDiv(clockNanos, interval) + 1) * interval;
+        }
     }
 
     /** The second half of {@link #flushOutput}. Entries that were proposed since {@link #flushLog} are sent, and synced by its next call. */
@@ -175,7 +189,7 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     private void flushReplicas() {
-        if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
+        if (node.time.hasElapsed(readRoundNanos, io.sagaledger.codec.Knobs.readUs * 1000)) {
             startReadRound();
         }
         BitSet groups = node.unflushedGroups;
@@ -194,7 +208,7 @@ public final class ConsensusNode implements ConsensusCommands {
         long frameDueNanos = node.links.sendFrames(replicas.values());
         long deadlineNanos = Math.min(tickNanos + TICK_INTERVAL_NANOS, frameDueNanos);
         if (readRequested) {
-            deadlineNanos = Math.min(deadlineNanos, readRoundNanos + READ_ROUND_INTERVAL_NANOS);
+            deadlineNanos = Math.min(deadlineNanos, readRoundNanos + io.sagaledger.codec.Knobs.readUs * 1000);
         }
         return node.time.toClockNanos(deadlineNanos);
     }
@@ -203,7 +217,7 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick(replicas.values());
-        if (isSteady() && !node.time.hasElapsed(replicaTickNanos, STEADY_TICK_INTERVAL_NANOS)) {
+        if (io.sagaledger.codec.Knobs.steady == 1 && isSteady() && !node.time.hasElapsed(replicaTickNanos, STEADY_TICK_INTERVAL_NANOS)) {
             return;
         }
         replicaTickNanos = tickNanos;

@@ -29,6 +29,9 @@ final class NodeContext {
     /** The last time at which a replica needed its timers at every tick. */
     long unsteadyNanos;
 
+    boolean delivers = true;
+    final BitSet undeliveredGroups = new BitSet();
+
     PlannedRecovery plannedRecovery = PlannedRecovery.NONE;
 
     /** See {@link ConsensusNode#setTailHandler}. */

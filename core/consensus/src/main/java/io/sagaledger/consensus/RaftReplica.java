@@ -56,7 +56,7 @@ final class RaftReplica {
 
     void onEnvelope(int site, Envelope envelope) {
         requestReplication();
-        if (!isDataMessage(envelope.message())) {
+        if (!isDataMessage(envelope.message()) || (io.sagaledger.codec.Knobs.steady == 0 && !(envelope.message() instanceof Message.Append || envelope.message() instanceof Message.Ack))) {
             publicationNeeded = true;
             node.markUnsteady();
         }
@@ -315,6 +315,10 @@ final class RaftReplica {
         if (publicationNeeded || !publisher.hasCurrentRaftState()) {
             publicationNeeded = false;
             publisher.publishChanges(leadership);
+        }
+        if (!node.delivers) {
+            node.undeliveredGroups.set(state.group);
+            return;
         }
         delivery.deliverEntries(monitor::getDeliveryWindowBytes);
         if (recovery == null && !delivery.isAwaitingSnapshot()) {

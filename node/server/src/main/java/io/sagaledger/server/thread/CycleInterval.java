@@ -61,6 +61,7 @@ final class CycleInterval {
         double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (1 - MIN_SCARCE_WAIT), 0, 1);
         double budgetNanos = Math.min((double) BUDGET_INTERVAL_NANOS, cpuNanosPerCycle / NEGLIGIBLE_CORES);
         intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
+        if (io.sagaledger.codec.Knobs.intervalUs > 0) intervalNanos = io.sagaledger.codec.Knobs.intervalUs * 1000;
     }
 
     /** Returns the recent fraction of time in which the busiest thread had a core or waited for one. */
@@ -82,11 +83,12 @@ final class CycleInterval {
     }
 
     boolean isLong() {
-        return intervalNanos >= LONG_INTERVAL_NANOS;
+        return io.sagaledger.codec.Knobs.api == 1 && intervalNanos >= LONG_INTERVAL_NANOS;
     }
 
     /** Returns the least time between two entries of a shard. A transfer waits for two entries, but for fourteen cycles. */
     long getEntryIntervalNanos() {
+        if (io.sagaledger.codec.Knobs.entryUs > 0) return io.sagaledger.codec.Knobs.entryUs * 1000;
         return intervalNanos < BUDGET_INTERVAL_NANOS ? 0 : CYCLES_PER_ENTRY * intervalNanos;
     }
 

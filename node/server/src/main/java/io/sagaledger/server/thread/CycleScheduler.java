@@ -128,7 +128,7 @@ final class CycleScheduler<C> {
         consensus.runTasksThen(flushLog);
 
         // A quarter of the cycle remains for the sockets and consensus.
-        runWorkers(allowsInline ? Math.min(intervalNanos * 3 / 4, MAX_INLINE_NANOS) : -1);
+        runWorkers(allowsInline ? (io.sagaledger.codec.Knobs.inlineUs == 0 ? Math.min(intervalNanos * 3 / 4, MAX_INLINE_NANOS) : io.sagaledger.codec.Knobs.inlineUs * 1000) : -1);
         long endNanos = startNanos + intervalNanos;
         barrier.awaitParties(endNanos);
         workerThreads.forEach(WorkerThread::endCycle);

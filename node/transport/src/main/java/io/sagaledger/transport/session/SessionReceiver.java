@@ -116,7 +116,7 @@ public final class SessionReceiver {
         if (hasNewStreamPacket
                 && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {
-            nextStreamAckNanos = nowNanos + STREAM_ACK_INTERVAL_NANOS;
+            nextStreamAckNanos = nowNanos + io.sagaledger.codec.Knobs.ackMs * 1_000_000;
             sendAcknowledgement(Carrier.STREAM, nowNanos);
         }
         hasNewStreamPacket = false;
