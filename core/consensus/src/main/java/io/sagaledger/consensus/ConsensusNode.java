@@ -41,8 +41,6 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private Consumer<FencedReplica> fenceHandler = _ -> {};
     private long commitRecordNanos;
-    private long nextSyncNanos = Long.MIN_VALUE;
-    private long nextApplyNanos = Long.MIN_VALUE;
     private long tickNanos;
     private long replicaTickNanos;
     private long readRoundId;
@@ -161,23 +159,11 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(tickNanos, TICK_INTERVAL_NANOS)) {
             runTimers();
         }
-        long clockNanos = node.time.toClockNanos(node.time.getNanos());
-        node.delivers = clockNanos >= nextApplyNanos;
-        if (node.delivers) {
-            long interval = Math.max(1, io.sagaledger.codec.Knobs.applyUs * 1000);
-            nextApplyNanos = (Math.floorDiv(clockNanos, interval) + 1) * interval;
-            node.unflushedGroups.or(node.undeliveredGroups);
-            node.undeliveredGroups.clear();
-        }
         flushReplicas();
         if (walReleaseNeeded) {
             releaseWalPrefix();
         }
-        if (clockNanos >= nextSyncNanos && node.wal.needsSyncRequest()) {
-            node.wal.requestSync();
-            long interval = Math.max(1, io.sagaledger.codec.Knobs.syncUs * 1000);
-            nextSyncNanos = (Math.floorDiv(clockNanos, interval) + 1) * interval;
-        }
+        node.wal.requestSync();
     }
 
     /** The second half of {@link #flushOutput}. Entries that were proposed since {@link #flushLog} are sent, and synced by its next call. */
@@ -189,7 +175,7 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     private void flushReplicas() {
-        if (node.time.hasElapsed(readRoundNanos, io.sagaledger.codec.Knobs.readUs * 1000)) {
+        if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
         BitSet groups = node.unflushedGroups;
@@ -208,7 +194,7 @@ public final class ConsensusNode implements ConsensusCommands {
         long frameDueNanos = node.links.sendFrames(replicas.values());
         long deadlineNanos = Math.min(tickNanos + TICK_INTERVAL_NANOS, frameDueNanos);
         if (readRequested) {
-            deadlineNanos = Math.min(deadlineNanos, readRoundNanos + io.sagaledger.codec.Knobs.readUs * 1000);
+            deadlineNanos = Math.min(deadlineNanos, readRoundNanos + READ_ROUND_INTERVAL_NANOS);
         }
         return node.time.toClockNanos(deadlineNanos);
     }
@@ -217,7 +203,7 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick(replicas.values());
-        if (io.sagaledger.codec.Knobs.steady == 1 && isSteady() && !node.time.hasElapsed(replicaTickNanos, STEADY_TICK_INTERVAL_NANOS)) {
+        if (isSteady() && !node.time.hasElapsed(replicaTickNanos, STEADY_TICK_INTERVAL_NANOS)) {
             return;
         }
         replicaTickNanos = tickNanos;

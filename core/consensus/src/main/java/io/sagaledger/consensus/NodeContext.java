@@ -29,9 +29,6 @@ final class NodeContext {
     /** The last time at which a replica needed its timers at every tick. */
     long unsteadyNanos;
 
-    boolean delivers = true;
-    final BitSet undeliveredGroups = new BitSet();
-
     PlannedRecovery plannedRecovery = PlannedRecovery.NONE;
 
     /** See {@link ConsensusNode#setTailHandler}. */

@@ -56,7 +56,7 @@ final class RaftReplica {
 
     void onEnvelope(int site, Envelope envelope) {
         requestReplication();
-        if (!isDataMessage(envelope.message()) || (io.sagaledger.codec.Knobs.steady == 0 && !(envelope.message() instanceof Message.Append || envelope.message() instanceof Message.Ack))) {
+        if (!isDataMessage(envelope.message())) {
             publicationNeeded = true;
             node.markUnsteady();
         }
@@ -315,10 +315,6 @@ final class RaftReplica {
         if (publicationNeeded || !publisher.hasCurrentRaftState()) {
             publicationNeeded = false;
             publisher.publishChanges(leadership);
-        }
-        if (!node.delivers) {
-            node.undeliveredGroups.set(state.group);
-            return;
         }
         delivery.deliverEntries(monitor::getDeliveryWindowBytes);
         if (recovery == null && !delivery.isAwaitingSnapshot()) {

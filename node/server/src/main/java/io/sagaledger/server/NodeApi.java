@@ -40,9 +40,7 @@ final class NodeApi {
         config = context.config;
         threads = context.threads;
         apiLoops = EventLoops.createGroup(
-                "api",
-                config.tuning().apiThreadCount(),
-                threads.createApiPacer(context.requests::getApiPollIntervalNanos));
+                "api", config.tuning().apiThreadCount(), context.requests::getApiPollIntervalNanos);
     }
 
     /** Starts and returns the gateway, whose channels close with {@code apiLoops}. */

@@ -63,15 +63,11 @@ public final class EventLoops {
 
     /** Creates event loops that poll their sockets at most once per {@code pollIntervalNanos}. */
     public static EventLoopGroup createGroup(String threadName, int threadCount, LongSupplier pollIntervalNanos) {
-        return createGroup(threadName, threadCount, new PollPacer(pollIntervalNanos));
-    }
-
-    public static EventLoopGroup createGroup(String threadName, int threadCount, PollPacer pacer) {
         IoHandlerFactory handlers = createHandlerFactory();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                executor -> new PacedIoHandler(handlers.newHandler(executor), pacer)) {
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos)) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
                 return new SingleThreadIoEventLoop(

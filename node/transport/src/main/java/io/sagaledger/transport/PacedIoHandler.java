@@ -4,6 +4,8 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps a least interval between the polls of an event loop that has no queued task. Neither input nor new tasks wake the
@@ -11,18 +13,18 @@ import io.netty.channel.IoRegistration;
  */
 final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
-    private final PollPacer pacer;
+    private final LongSupplier intervalNanos;
     private long lastPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate, PollPacer pacer) {
+    PacedIoHandler(IoHandler delegate, LongSupplier intervalNanos) {
         this.delegate = delegate;
-        this.pacer = pacer;
+        this.intervalNanos = intervalNanos;
     }
 
     @Override
     public int run(IoHandlerContext context) {
         if (context.canBlock()) {
-            pacer.awaitNextPoll(lastPollNanos);
+            LockSupport.parkNanos(lastPollNanos + intervalNanos.getAsLong() - System.nanoTime());
             lastPollNanos = System.nanoTime();
         }
         return delegate.run(context);
@@ -30,7 +32,6 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public void initialize() {
-        pacer.addCurrentThread();
         delegate.initialize();
     }
 

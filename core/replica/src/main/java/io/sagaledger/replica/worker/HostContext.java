@@ -18,7 +18,7 @@ public final class HostContext {
     /** An entry has a fixed cost on each replica, so the shards of a worker together apply at most 12,500 entries per second that are not full. */
     private static final long ENTRY_INTERVAL_NANOS_PER_REPLICA = 80_000;
 
-    private static final long MAX_SCALED_ENTRY_INTERVAL_NANOS = 60_000_000;
+    private static final long MAX_SCALED_ENTRY_INTERVAL_NANOS = 30_000_000;
 
     private final HostConfig config;
     private final MachineProtocol protocol;

@@ -30,6 +30,9 @@ final class CycleInterval {
 
     private static final int CYCLES_PER_ENTRY = 2;
 
+    /** Beyond this, fewer entries save no more CPU time than longer cycles with the same latency (journal/cycle-costs.md). */
+    private static final long MAX_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     /** The weight of the newest sample. */
     private static final double SAMPLE_GAIN = 0.2;
 
@@ -61,7 +64,6 @@ final class CycleInterval {
         double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (1 - MIN_SCARCE_WAIT), 0, 1);
         double budgetNanos = Math.min((double) BUDGET_INTERVAL_NANOS, cpuNanosPerCycle / NEGLIGIBLE_CORES);
         intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
-        if (io.sagaledger.codec.Knobs.intervalUs > 0) intervalNanos = io.sagaledger.codec.Knobs.intervalUs * 1000;
     }
 
     /** Returns the recent fraction of time in which the busiest thread had a core or waited for one. */
@@ -74,22 +76,12 @@ final class CycleInterval {
         return INTERVALS_PER_COMMIT * Math.max(0, intervalNanos - LONG_INTERVAL_NANOS);
     }
 
-    /**
-     * Returns the timeout of an API thread's pause. With long cycles and many open requests, it outlasts a cycle, which ends the pause when its
-     * responses are queued. Those then wait for no poll, which makes up for the longer wait of the requests.
-     */
-    long computeApiPauseNanos(long batchingNanos) {
-        return isLong() && batchingNanos >= LONG_INTERVAL_NANOS / 2 ? 2 * intervalNanos : batchingNanos;
-    }
-
-    boolean isLong() {
-        return io.sagaledger.codec.Knobs.api == 1 && intervalNanos >= LONG_INTERVAL_NANOS;
-    }
-
     /** Returns the least time between two entries of a shard. A transfer waits for two entries, but for fourteen cycles. */
     long getEntryIntervalNanos() {
-        if (io.sagaledger.codec.Knobs.entryUs > 0) return io.sagaledger.codec.Knobs.entryUs * 1000;
-        return intervalNanos < BUDGET_INTERVAL_NANOS ? 0 : CYCLES_PER_ENTRY * intervalNanos;
+        long cycleNanos = intervalNanos;
+        return cycleNanos < BUDGET_INTERVAL_NANOS
+                ? 0
+                : Math.min(CYCLES_PER_ENTRY * cycleNanos, MAX_ENTRY_INTERVAL_NANOS);
     }
 
     long getNanos() {

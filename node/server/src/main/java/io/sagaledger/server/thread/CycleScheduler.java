@@ -32,7 +32,6 @@ final class CycleScheduler<C> {
     private final CycleBarrier barrier = new CycleBarrier();
     private final PeerLoop peerLoop;
     private final AtomicLong unsampledCycleCount = new AtomicLong();
-    private volatile Runnable responseAction = () -> {};
     private long sampleNanos = System.nanoTime();
 
     /** {@code interval} gives the least nanoseconds between two cycles. {@code flushLog} passes committed entries to the workers and starts a WAL sync. The flusher of {@code consensus} sends frames. */
@@ -69,11 +68,6 @@ final class CycleScheduler<C> {
         for (WorkerThread thread : workerThreads) {
             thread.stopThread();
         }
-    }
-
-    /** Sets what each cycle runs once the workers have queued their responses. */
-    void setResponseAction(Runnable action) {
-        responseAction = action;
     }
 
     EventLoop getEventLoop() {
@@ -128,11 +122,10 @@ final class CycleScheduler<C> {
         consensus.runTasksThen(flushLog);
 
         // A quarter of the cycle remains for the sockets and consensus.
-        runWorkers(allowsInline ? (io.sagaledger.codec.Knobs.inlineUs == 0 ? Math.min(intervalNanos * 3 / 4, MAX_INLINE_NANOS) : io.sagaledger.codec.Knobs.inlineUs * 1000) : -1);
+        runWorkers(allowsInline ? Math.min(intervalNanos * 3 / 4, MAX_INLINE_NANOS) : -1);
         long endNanos = startNanos + intervalNanos;
         barrier.awaitParties(endNanos);
         workerThreads.forEach(WorkerThread::endCycle);
-        responseAction.run();
 
         consensus.tryRunCycle();
         peerLoop.runQueuedTasks();

@@ -10,7 +10,6 @@ import io.sagaledger.server.timing.Phase;
 import io.sagaledger.server.timing.PhaseTimes;
 import io.sagaledger.server.timing.ThreadKind;
 import io.sagaledger.server.timing.ThreadTimes;
-import io.sagaledger.transport.PollPacer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The consensus, worker, relay, storage and timer threads of a node. An uncaught error on any of them is fatal. */
@@ -85,17 +83,6 @@ public final class NodeThreads {
     /** Returns the event loop for the peer sockets. The caller shuts it down after {@link #stopThreads}. */
     public EventLoop getPeerEventLoop() {
         return cycles.getEventLoop();
-    }
-
-    /** Returns the pacer of the API threads. {@code batchingNanos} gives the pause that their open requests justify. */
-    public PollPacer createApiPacer(LongSupplier batchingNanos) {
-        var pacer = new PollPacer(() -> cycleInterval.computeApiPauseNanos(batchingNanos.getAsLong()));
-        cycles.setResponseAction(() -> {
-            if (cycleInterval.isLong()) {
-                pacer.endPauses();
-            }
-        });
-        return pacer;
     }
 
     public long getBatchIntervalNanos() {

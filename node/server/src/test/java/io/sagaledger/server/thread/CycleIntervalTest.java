@@ -53,23 +53,15 @@ class CycleIntervalTest {
     }
 
     @Test
-    void spacesEntriesOnlyUnderLoad() {
+    void spacesEntriesOnlyUnderLoadAndBetweenShortCycles() {
         recordSamples(interval, IDLE);
         assertThat(interval.getEntryIntervalNanos()).isZero();
 
         recordSamples(interval, BUSY);
         assertThat(interval.getEntryIntervalNanos()).isEqualTo(2 * CycleInterval.BUDGET_INTERVAL_NANOS);
-    }
-
-    @Test
-    void pausesApiThreadForWholeCycleOnlyWithLongCyclesAndManyOpenRequests() {
-        recordSamples(interval, BUSY);
-        assertThat(interval.computeApiPauseNanos(8 * MILLISECOND)).isEqualTo(8 * MILLISECOND);
 
         recordSamples(interval, SCARCE);
-        assertThat(interval.computeApiPauseNanos(0)).isZero();
-        assertThat(interval.computeApiPauseNanos(MILLISECOND / 2)).isEqualTo(MILLISECOND / 2);
-        assertThat(interval.computeApiPauseNanos(8 * MILLISECOND)).isEqualTo(2 * interval.getNanos());
+        assertThat(interval.getEntryIntervalNanos()).isLessThan(interval.getNanos());
     }
 
     private static void recordSamples(CycleInterval target, CycleInterval.Sample sample) {

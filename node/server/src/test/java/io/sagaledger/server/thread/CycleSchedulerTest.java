@@ -2,9 +2,7 @@ package io.sagaledger.server.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoopGroup;
 import io.sagaledger.transport.EventLoops;
-import io.sagaledger.transport.PollPacer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,32 +65,6 @@ class CycleSchedulerTest {
 
         assertThat(awaitLatch(written)).isTrue();
         assertThat(steps).containsExactlyInAnyOrder("first proposal in cycle 1", "second proposal in cycle 1");
-    }
-
-    @Test
-    void endsPauseOfApiThreadOnceWorkersHaveResponded() {
-        intervalNanos = LONG_INTERVAL.toNanos();
-        var pacer = new PollPacer(() -> TimeUnit.MINUTES.toNanos(10));
-        EventLoopGroup api = EventLoops.createGroup("api", 1, pacer);
-        try {
-            Thread apiThread =
-                    api.submit(Thread::currentThread).syncUninterruptibly().getNow();
-            while (apiThread.getState() != Thread.State.TIMED_WAITING) {
-                Thread.onSpinWait();
-            }
-            var delivered = new CountDownLatch(2);
-            workers.forEach(worker -> worker.postTask(_ -> api.execute(delivered::countDown)));
-            scheduler.setResponseAction(pacer::endPauses);
-
-            startThreads();
-
-            assertThat(awaitLatch(delivered)).isTrue();
-        } finally {
-            var termination = api.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-            do {
-                pacer.endPauses();
-            } while (!termination.awaitUninterruptibly(10));
-        }
     }
 
     @Test

@@ -116,7 +116,7 @@ public final class SessionReceiver {
         if (hasNewStreamPacket
                 && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {
-            nextStreamAckNanos = nowNanos + io.sagaledger.codec.Knobs.ackMs * 1_000_000;
+            nextStreamAckNanos = nowNanos + STREAM_ACK_INTERVAL_NANOS;
             sendAcknowledgement(Carrier.STREAM, nowNanos);
         }
         hasNewStreamPacket = false;
