@@ -17,14 +17,19 @@ without a reply from every shard, or with a check only at the saga's start. The 
 
 The first design forgot the shard itself: a hold uses an attestation for a payee of its own shard too, and would have become `held` for a closed account.
 
-These are from one run, with five nodes on one host at a load average of 70 on 32 cores, and 3,000 transfers/s beside the batches of closures. The deep audit balanced, without a loss.
+These are single runs of five nodes on one host, with the links' usual delays. The first had 12 cores to itself. The second shared 20 cores at a load average of 70, and had 3,000 transfers/s beside the closures. Both deep audits balanced.
 
-| Update | Freeze | Closure |
-|---|---|---|
-| One at a time, median and maximum of 30 | 119 and 176 ms | 397 and 751 ms |
-| A batch of 1,000 | Not run | 1.5 s |
-| A batch of 50,000 | 1.8 s | 2.6 s |
-| A batch of 200,000 | Not run | 10.9 s; 117 passed their deadline and got 503 |
+| Update | Freeze | Closure | Closure on the busy host |
+|---|---|---|---|
+| One at a time, median and maximum of 30 | 110 and 165 ms | 324 and 506 ms | 397 and 751 ms |
+| A batch of 1,000 | 0.2 s | 1.2 s | 1.5 s |
+| A batch of 50,000 | 0.9 s | 1.7 s | 2.6 s |
+| A batch of 300,000; on the busy host 200,000 | 4.6 s | 7.1 s | 10.9 s, and 117 got 503 after their deadline |
+
+A batch takes about a second at least, because its first closure sends a barrier alone, and the others wait 500 ms for the next.
+
+A closure needs every shard within its 4 s, so one site's fault could have failed those of the other sites. Four sites sent 30 closures/s while the fifth was killed, paused, cut off,
+lost 20% of its packets, had 0.5 Mbit/s or 200 ms more delay, each for about 8 s. All 3,960 succeeded. The slowest took 1.7 s, and the slowest of as many freezes 0.8 s.
 
 ## Forced recovery
 
