@@ -1,5 +1,6 @@
 package io.sagaledger.replica.result;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.sagaledger.replica.channel.ChannelProgress;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.machine.DisclosureRules;
@@ -12,11 +13,13 @@ import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.HostContext;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +39,23 @@ public final class DisclosureGate {
         private final long[] sequences = new long[destinations.length];
         private int committedCount;
 
-        /** Takes the selection of {@code messages}. */
+        /** Takes the selection of {@code messages}. Its first message is mostly the newest, so it is awaited first. */
         HeldOutput() {
-            for (int index = 0; index < destinations.length; index++) {
+            for (int index = destinations.length - 1; index >= 0; index--) {
                 destinations[index] = messages.peekSelectedDestination();
                 sequences[index] = messages.removeSelectedSequence();
             }
         }
 
-        boolean checkCommitted() {
-            while (committedCount < destinations.length
-                    && progress.isCommitted(destinations[committedCount], sequences[committedCount])) {
-                committedCount++;
+        /** Adds the condition of {@code id} for the next uncommitted message, or returns false if there is none. */
+        boolean tryAwaitNextMessage(int id) {
+            for (; committedCount < destinations.length; committedCount++) {
+                if (!progress.isCommitted(destinations[committedCount], sequences[committedCount])) {
+                    outputConditions.addCondition(id, destinations[committedCount], sequences[committedCount]);
+                    return true;
+                }
             }
-            return committedCount == destinations.length;
+            return false;
         }
 
         abstract void sendOutput();
@@ -96,7 +102,13 @@ public final class DisclosureGate {
     private final ReplyDispatcher replies;
     private final IrrevocableMessageIndex messages;
     private final HeldRows heldRows;
-    private final List<HeldOutput> heldOutputs = new ArrayList<>();
+    private final IntObjectHashMap<HeldOutput> heldOutputs = new IntObjectHashMap<>();
+
+    /** Its waiters are the ids of {@code heldOutputs}. */
+    private final CommitConditions outputConditions;
+
+    private final IntConsumer outputChecker = this::checkOutput;
+    private int lastOutputId;
 
     private long entryTimeMillis;
     private long entryHistoryOffset;
@@ -109,13 +121,15 @@ public final class DisclosureGate {
         this.replies = replies;
         rules = context.getProtocol().getDisclosureRules();
         messages = new IrrevocableMessageIndex(context.getTopology().sharding().getGroupCount(), progress);
-        heldRows = new HeldRows(progress, replies);
+        long[] scanSequences = new long[context.getTopology().sharding().getGroupCount()];
+        heldRows = new HeldRows(new CommitConditions(progress, scanSequences), replies);
+        outputConditions = new CommitConditions(progress, scanSequences);
     }
 
     /** Indexes the outboxes of a restored state. Their messages count as older than its whole history. */
     public void restoreMessages(ChannelState channels) {
         messages.clear();
-        heldOutputs.removeIf(HeldCall.class::isInstance);
+        var _ = removeOutputs(HeldCall.class::isInstance);
         for (int shard = 0; shard < context.getTopology().sharding().getGroupCount(); shard++) {
             int destination = shard;
             channels.forEachPayload(destination, (sequence, payload) -> {
@@ -178,7 +192,7 @@ public final class DisclosureGate {
     private void holdReply(Runnable sender, boolean isWrite, Consumer<Reply> onFailure) {
         var held = new HeldReply(sender, isWrite, onFailure);
         if (isServing.getAsBoolean()) {
-            heldOutputs.add(held);
+            holdOutput(held);
         } else {
             // A replica that is cut off may never learn of the commit, so the router must try another.
             onFailure.accept(new Reply.Failed(isWrite));
@@ -190,7 +204,31 @@ public final class DisclosureGate {
         if (!messages.isEmpty()) {
             rules.addImpliedMessages(call, messages);
         }
-        return messages.getSelectedCount() > 0 && heldOutputs.add(new HeldCall(call, sender));
+        boolean isHeld = messages.getSelectedCount() > 0;
+        if (isHeld) {
+            holdOutput(new HeldCall(call, sender));
+        }
+        return isHeld;
+    }
+
+    private void holdOutput(HeldOutput output) {
+        do {
+            lastOutputId = (lastOutputId + 1) & Integer.MAX_VALUE;
+        } while (heldOutputs.containsKey(lastOutputId));
+        heldOutputs.put(lastOutputId, output);
+        outputConditions.addCondition(lastOutputId, output.destinations[0], output.sequences[0]);
+    }
+
+    private void checkOutput(int id) {
+        if (!heldOutputs.get(id).tryAwaitNextMessage(id)) {
+            heldOutputs.remove(id).sendOutput();
+        }
+    }
+
+    private List<HeldOutput> removeOutputs(Predicate<HeldOutput> filter) {
+        return Arrays.stream(outputConditions.removeWaiters(id -> filter.test(heldOutputs.get(id))))
+                .mapToObj(heldOutputs::remove)
+                .toList();
     }
 
     private long computeDeadlineNanos(boolean isWrite) {
@@ -200,19 +238,7 @@ public final class DisclosureGate {
     /** Sends the outputs whose messages have been committed. Must not be called during an entry. */
     public void sendCommittedOutputs() {
         heldRows.sendCommittedRows();
-        int keptCount = 0;
-        // A callback may add an output.
-        for (int index = 0; index < heldOutputs.size(); index++) {
-            HeldOutput output = heldOutputs.get(index);
-            if (output.checkCommitted()) {
-                output.sendOutput();
-            } else {
-                heldOutputs.set(keptCount++, output);
-            }
-        }
-        while (heldOutputs.size() > keptCount) {
-            heldOutputs.removeLast();
-        }
+        outputConditions.removeCommitted(outputChecker);
     }
 
     public void onTick() {
@@ -230,9 +256,10 @@ public final class DisclosureGate {
 
     private void failReplies(long maxDeadlineNanos, Function<Boolean, Reply> replyFactory) {
         heldRows.failRows(maxDeadlineNanos, replyFactory);
-        List<HeldReply> failed = new ArrayList<>();
-        heldOutputs.removeIf(output ->
-                output instanceof HeldReply held && held.deadlineNanos <= maxDeadlineNanos && failed.add(held));
-        failed.forEach(held -> held.onFailure.accept(replyFactory.apply(held.isWrite)));
+        for (HeldOutput output :
+                removeOutputs(other -> other instanceof HeldReply held && held.deadlineNanos <= maxDeadlineNanos)) {
+            var held = (HeldReply) output;
+            held.onFailure.accept(replyFactory.apply(held.isWrite));
+        }
     }
 }

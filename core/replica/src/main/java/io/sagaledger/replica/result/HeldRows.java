@@ -1,15 +1,12 @@
 package io.sagaledger.replica.result;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.RecordTable;
 import io.sagaledger.codec.RowLayout;
-import io.sagaledger.replica.channel.ChannelProgress;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** The responses that each wait for the commit of one message. A sink may add a response while this sends another. */
 final class HeldRows {
@@ -19,18 +16,18 @@ final class HeldRows {
     private static final int IS_WRITE = STATE.addColumn();
     private static final int DEADLINE_NANOS = STATE.addColumn();
 
-    private final ChannelProgress progress;
     private final ReplyDispatcher replies;
     private final ResponseRow workingRow = new ResponseRow();
     private final RecordTable rows = new RecordTable(STATE.getColumnCount(), workingRow.getCapacity());
 
-    /** Two values per row, so that a scan reads no row: the destination above the slot, and the sequence. */
-    private final LongArrayList conditions = new LongArrayList();
+    /** Its waiters are the slots of {@code rows}. */
+    private final CommitConditions conditions;
 
+    private final IntConsumer rowSender = this::sendRow;
     private long lastId;
 
-    HeldRows(ChannelProgress progress, ReplyDispatcher replies) {
-        this.progress = progress;
+    HeldRows(CommitConditions conditions, ReplyDispatcher replies) {
+        this.conditions = conditions;
         this.replies = replies;
     }
 
@@ -48,20 +45,11 @@ final class HeldRows {
         rows.set(slot, IS_WRITE, isWrite ? 1 : 0);
         rows.set(slot, DEADLINE_NANOS, deadlineNanos);
         rows.storeRecord(slot, row);
-        conditions.add(((long) destination << Integer.SIZE) | slot, sequence);
+        conditions.addCondition(slot, destination, sequence);
     }
 
     void sendCommittedRows() {
-        int keptSize = 0;
-        for (int index = 0; index < conditions.size(); index += 2) {
-            long address = conditions.get(index);
-            if (progress.isCommitted((int) (address >>> Integer.SIZE), conditions.get(index + 1))) {
-                sendRow((int) address);
-            } else {
-                keptSize = keepCondition(index, keptSize);
-            }
-        }
-        conditions.elementsCount = keptSize;
+        conditions.removeCommitted(rowSender);
     }
 
     private void sendRow(int slot) {
@@ -72,30 +60,14 @@ final class HeldRows {
         replies.sendRow(sink, callId, workingRow);
     }
 
-    /** Moves the condition at {@code index} to {@code keptSize}, and returns the new size. */
-    private int keepCondition(int index, int keptSize) {
-        conditions.set(keptSize, conditions.get(index));
-        conditions.set(keptSize + 1, conditions.get(index + 1));
-        return keptSize + 2;
-    }
-
     /** {@code replyFactory} takes whether the request is a write. */
     void failRows(long maxDeadlineNanos, Function<Boolean, Reply> replyFactory) {
-        List<Runnable> failures = new ArrayList<>();
-        int keptSize = 0;
-        for (int index = 0; index < conditions.size(); index += 2) {
-            int slot = (int) conditions.get(index);
-            if (rows.get(slot, DEADLINE_NANOS) > maxDeadlineNanos) {
-                keptSize = keepCondition(index, keptSize);
-                continue;
-            }
+        for (int slot : conditions.removeWaiters(waiter -> rows.get(waiter, DEADLINE_NANOS) <= maxDeadlineNanos)) {
             int sink = rows.getInt(slot, SINK);
             long callId = rows.get(slot, CALL_ID);
             Reply reply = replyFactory.apply(rows.get(slot, IS_WRITE) != 0);
             rows.removeSlot(slot);
-            failures.add(() -> replies.sendReply(sink, callId, reply));
+            replies.sendReply(sink, callId, reply);
         }
-        conditions.elementsCount = keptSize;
-        failures.forEach(Runnable::run);
     }
 }
