@@ -24,9 +24,13 @@ public final class ChannelStalls {
 
     public void stallChannel(int sourceShard, int destinationShard, long durationNanos) {
         stalls.removeIf(stall -> stall.endNanos() <= scheduler.getNowNanos());
-        if (!hostsShard(topology.getNode(sourceShard, 0), topology.getWorker(sourceShard), destinationShard)) {
+        if (!sharesWorkers(sourceShard, destinationShard)) {
             stalls.add(new Stall(sourceShard, destinationShard, scheduler.getNowNanos() + durationNanos));
         }
+    }
+
+    public boolean sharesWorkers(int shard, int otherShard) {
+        return hostsShard(topology.getNode(shard, 0), topology.getWorker(shard), otherShard);
     }
 
     /** Returns how long a frame that arrives now must wait, or 0. */

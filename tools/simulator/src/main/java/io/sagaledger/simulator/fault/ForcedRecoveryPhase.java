@@ -73,7 +73,11 @@ public final class ForcedRecoveryPhase {
         SimulatedNode wiped = members.getLast();
 
         Runnable reconnect = cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(lagging));
+        // A closure needs the takeovers and then a barrier, which one stage seldom outlasts.
         runStage();
+        if (random.nextBoolean()) {
+            scheduler.runFor(MAX_STAGE_NANOS);
+        }
         wiped.wipeDisk();
         cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(absent));
         if (random.nextBoolean()) {

@@ -9,7 +9,10 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Sends payments to an account while it is being closed, or its participant is suspended or starts to approve credits. The channel of one
@@ -32,10 +35,10 @@ record CreditRaces(
     void startRace() {
         long payee = fixture.chooseAccount();
         long commitNanos = cluster.getCommitNanos();
-        if (random.nextInt(3) != 0) {
-            payThroughStalledChannel(payee);
-        }
-        Request restriction = createRestriction(payee);
+        boolean letsSettingsOvertake = random.nextInt(3) != 0 && payThroughStalledChannel(payee);
+        Request restriction = letsSettingsOvertake || random.nextInt(3) == 0
+                ? createSettingsChange(fixture.getParticipant(payee))
+                : new UpdateAccount(payee, AccountStatus.CLOSED, null);
         Principal principal =
                 restriction instanceof UpdateAccount ? fixture.choosePrincipal(payee) : Principal.OPERATOR;
         client.scheduleRequest(random.nextLong(2 * commitNanos), principal, restriction, _ -> {
@@ -48,9 +51,18 @@ record CreditRaces(
         }
     }
 
-    private void payThroughStalledChannel(long payee) {
-        CreateTransfer transfer = generator.createPayment(payee, false);
+    /** Returns whether the channels of the control shard are unaffected. */
+    private boolean payThroughStalledChannel(long payee) {
         Sharding sharding = cluster.getTopology().sharding();
+        List<Integer> otherShards = List.of(sharding.getShard(payee), sharding.getControlShard());
+        Predicate<CreateTransfer> isSeparate = payment -> otherShards.stream()
+                .noneMatch(
+                        shard -> cluster.getChannelStalls().sharesWorkers(sharding.getShard(payment.account()), shard));
+        CreateTransfer transfer = Stream.generate(() -> generator.createPayment(payee, false))
+                .limit(MAX_PAYMENT_COUNT)
+                .filter(isSeparate)
+                .findFirst()
+                .orElseGet(() -> generator.createPayment(payee, false));
         cluster.getChannelStalls()
                 .stallChannel(
                         sharding.getShard(transfer.account()),
@@ -60,17 +72,14 @@ record CreditRaces(
         for (int count = 0; count < ROUTES_PER_STALL; count++) {
             observers.observeTransfer(transfer);
         }
+        return isSeparate.test(transfer)
+                && !cluster.getChannelStalls().sharesWorkers(sharding.getShard(payee), sharding.getControlShard());
     }
 
-    private Request createRestriction(long payee) {
-        String participant = fixture.getParticipant(payee);
-        int choice = random.nextInt(4);
-        if (choice == 0) {
-            return WorkloadFixture.createStatusChange(participant, ParticipantStatus.SUSPENDED);
-        }
-        return choice == 1 && participant.equals(WorkloadFixture.PLAIN_PARTICIPANT)
+    private Request createSettingsChange(String participant) {
+        return participant.equals(WorkloadFixture.PLAIN_PARTICIPANT) && random.nextInt(4) != 0
                 ? WorkloadFixture.createCreditApprovalChange(true)
-                : new UpdateAccount(payee, AccountStatus.CLOSED, null);
+                : WorkloadFixture.createStatusChange(participant, ParticipantStatus.SUSPENDED);
     }
 
     private void schedulePayment(long delayNanos, long payee) {
