@@ -18,6 +18,7 @@ import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
@@ -32,6 +33,7 @@ import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.simulator.runtime.EventLoop;
 import io.sagaledger.simulator.runtime.TaskGroup;
@@ -177,6 +179,12 @@ public final class NodeProcess {
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         getWorker(request.getShard(context.topology().sharding()))
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
+    }
+
+    /** Submits {@code request} as the API threads do, so that the worker looks up the payee of a transfer without an attestation. */
+    void submitRow(Principal principal, Request request, Consumer<Response> callback) {
+        int shard = request.getShard(context.topology().sharding());
+        getWorker(shard).submitRow(RequestRow.of(principal, request, shard, RequestFormat.INSTANCE), callback);
     }
 
     /** Returns the log index of the last checkpoint of {@code shard} that this process has made durable, or 0. */

@@ -2,6 +2,7 @@ package io.sagaledger.simulator.cluster;
 
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.replica.machine.Principal;
@@ -17,19 +18,21 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
- * Attaches attestations to requests. Like a gateway it asks the nearest replica first, but it also omits an attestation, or takes any that
+ * Attaches attestations to requests. It leaves the lookup to the worker, as the API threads do, or omits the attestation, or takes any that
  * any site has got before, because no rule may depend on an attestation's age.
  */
 public final class SimulatedGateway {
     private enum Source {
         NONE,
+        /** The production code of the worker. */
+        WORKER,
         LOOKUP,
         NEWEST,
         ANY
     }
 
     private final SplittableRandom random;
-    private final List<Source> weightedSources = new ArrayList<>(List.of(Source.LOOKUP));
+    private final List<Source> weightedSources = new ArrayList<>(List.of(Source.WORKER, Source.LOOKUP));
     private final Map<Long, SequencedSet<Response.Attestation>> attestationsByAccount = new HashMap<>();
 
     public SimulatedGateway(SplittableRandom random) {
@@ -41,9 +44,13 @@ public final class SimulatedGateway {
 
     /** A transfer that has an attestation keeps it. */
     public void submitRequest(NodeProcess process, Principal principal, Request request, Consumer<Response> callback) {
-        if (request instanceof CreateTransfer transfer
+        Source source = Randoms.chooseElement(random, weightedSources);
+        if (source == Source.WORKER && request instanceof RowOperation) {
+            process.submitRow(principal, request, callback);
+        } else if (request instanceof CreateTransfer transfer
                 && !transfer.attestation().isPresent()) {
             selectAttestation(
+                    source,
                     process,
                     transfer.payee(),
                     attestation -> process.submitRequest(principal, transfer.withAttestation(attestation), callback));
@@ -52,8 +59,8 @@ public final class SimulatedGateway {
         }
     }
 
-    private void selectAttestation(NodeProcess process, long payee, Consumer<Response.Attestation> callback) {
-        Source source = Randoms.chooseElement(random, weightedSources);
+    private void selectAttestation(
+            Source source, NodeProcess process, long payee, Consumer<Response.Attestation> callback) {
         List<Response.Attestation> known = listAttestations(payee);
         if (source == Source.NONE) {
             callback.accept(Response.Attestation.NONE);
