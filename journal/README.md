@@ -144,6 +144,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 ## Tests and reviews
 
 - [The whole-cluster simulator](simulator.md)
+- [Checking irrevocable credits](credit-checks.md)
 - [The black-box checker](checker.md)
 - [Checking the corrected payment rules](payment-rule-checks.md)
 - [Independent promise check](promise-check.md)

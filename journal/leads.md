@@ -39,6 +39,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## API and clients
 
+- A node stays `degraded` for about 9 s after its own isolation, and meanwhile routes writes to the nearest site. If that site has just been cut off, they wait 1 s, and a problem that is not definitive becomes a 504.
 - A bank's reads of the archive queue without a timeout, and its own live event streams wait behind them. Its own flood may also get the opening of a stream refused.
 - In one of four floods of freezes, on cold and starved nodes, five freezes of others got 503. `-V=true` as a positional argument still prints the version.
 - After an endpoint answered 502 for 4 s, 16 of 748 payments with a timeout of 7 s expired, and none on 0.3.0 (one run each). `suspectCallLimit` starts at 1.
@@ -58,9 +59,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
-- `verify` charges a failure to the site fault during which its request *ended*. A gateway holds an update's 504 until 4.5 s after its start, and the next fault can begin 0.5 s after a recovery.
-  So `verify --rounds 1 --seed 51` on `fdcb9bfd` reported one violation of P12: a freeze without a key reached s4n2 0.9 s after that node had started empty, 2.6 s before it was ready and 4.1 s before s2 lost power,
-  and got its 504 after 4.50 s. Ten other updates of the account took 0.13 to 0.26 s meanwhile, so the node's own start probably interrupted it. No log shows when. The other 11 M assertions passed.
+- The simulator has no restore from a backup, so no attestation crosses one there. [Two rules of forced recovery](credit-checks.md#mutations) are rarely reached by its random runs.
 - No test aims at `ControlClient.commitOrRepeatChange`, at the wiring of `SystemClock.getSlewNanos`, or at that of F116 in `NodeReplicas`.
 - The simulator forces its recovery last, and checks no group's reason after it.
 - CI does not run `ReleasedBinariesTest`.
