@@ -3,6 +3,7 @@ package io.sagaledger.model;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,13 @@ public final class ExposureTable {
         }
     }
 
+    /** Returns the rows in the order of their cap ids, because the terms come from hash maps whose order differs between runs. */
     public long[] copyRows() {
-        return rows.toArray();
+        var sorted = new LongArrayList(rows.size());
+        Arrays.stream(offsetsByCapId.keys().toArray())
+                .sorted()
+                .forEach(capId -> sorted.add(rows.buffer, offsetsByCapId.get(capId), COLUMN_COUNT));
+        return sorted.toArray();
     }
 
     /** Decodes the rows that have a name, in the order of participant and currency. */
