@@ -71,10 +71,13 @@ lengthens the time whose entries a forced recovery loses, and was run only for f
 | The currency is validated | 1 | | | `P3` |
 | The generation is validated | 10 | | | The probe pays a lost account |
 | A suspension is validated at all; again after a verdict | 2; 2 | | | Credited while suspended |
-| A suspension waits for the credits in transit | None | 99 | @S@ | Credited while suspended |
-| A new credit approval does | None | None in 200 | @A@ | @AC@ |
-| A channel reset repeats the barrier | None | None in 200 | @R@ | @RC@ |
+| A suspension waits for the credits in transit | None | 99 | 81 | Credited while suspended |
+| A new credit approval does | None | None in 200 | None in 200 | Only `CreditBarrierScenarioTest` |
+| A channel reset repeats the barrier | None | None in 200 | None in 200 | Only `AttestedRecoveryTest` |
 | A refused credit is listed | None | None in 200 | 89 | `P5`: the audit omits a loss |
+
+Random runs miss two mutations. A new credit approval overtakes a credit only if three shards have three different workers, and after one unconfirmed change the checker must permit either setting.
+The repeated barrier is redundant in the simulator, because a forced recovery gives every shard a new generation, which ends all attestations. That was a wrong guess at first: a longer loss changed nothing.
 
 The model's sixteenth rule, that only committed entries send messages, has no code to remove: a message exists only as an effect of applying a committed entry.
 
@@ -83,7 +86,13 @@ credits after a closure.
 
 ## Results
 
-@RESULTS@
+All ran with attestations, on 20 shared cores with a load average of 60 to 130.
+
+| Check | Result |
+|---|---|
+| `verify --rounds 1`, seeds 101 to 103 | Two violations of P12 in seed 101, explained below. Seeds 102 and 103 passed. Only 103 had the lookup in the worker. |
+| `simulate --seed 3000000 --count 1000` | All passed |
+| 30 scripts for earlier bugs of credits, freezes, reads and forced recovery, with the lookup in the gateway | All passed |
 
 ## Two violations of P12
 

@@ -59,7 +59,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
-- The simulator has no restore from a backup, so no attestation crosses one there. [Two rules of forced recovery](credit-checks.md#mutations) are rarely reached by its random runs.
+- The simulator has no restore from a backup, so no attestation crosses one there. Its random runs miss [two rules of irrevocable credits](credit-checks.md#mutations).
 - No test aims at `ControlClient.commitOrRepeatChange`, at the wiring of `SystemClock.getSlewNanos`, or at that of F116 in `NodeReplicas`.
 - The simulator forces its recovery last, and checks no group's reason after it.
 - CI does not run `ReleasedBinariesTest`.
