@@ -70,11 +70,16 @@ and takes 87 us, as in 0.4.0.
 - **That recent transfers should stay rows for reads.** Finding one in the sealed history costs 1.6 us. A ring of rows would save about half of that, but be written on five replicas for a read on one. Not built.
 - **That the node's inlining flags matter here.** One run with the JVM's defaults had 23 to 25 us and 9,400 B, against 26 to 29 us and 10,400 B.
 
+## One route for all requests
+
+At first, a rare operation, a retry and a failover travelled as objects, with a message type, a branch in the router and an executor of their own. They now take the rows' route: the router keeps a copy
+of the row for further attempts, and `Call` has only the messages that are no requests. That changed no cost that could be measured. Reads without a barrier, such as [a payee's lookup](two-commits.md),
+now wait for the end of the cycle and execute as a batch. Before that, their cache misses took 0.6 us in a profile; the gain was not measured separately.
+
 ## What is left
 
 | Layer | Still per request |
 |---|---|
-| Apply | A view, a step context and a history record per command, the saga row, its timer and the reply |
-| Reads | Decoding a sealed block for one transfer |
+| Apply | About ten small objects per command |
 | API | The key's text while it is parsed, and a view per result |
 | Log and frames | A new array for each entry and frame, which is per batch |
