@@ -117,6 +117,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Threads and peer connections](threads.md)
 - [Where the time goes](time-table.md)
 - [Rows from the gateway to apply](data-path-rows.md)
+- [Two commits instead of three](two-commits.md)
 - [Channels whose cost follows the traffic](channels.md)
 - [Holding a settlement until its credit has committed](disclosure.md)
 - [Barriers and recovery for irrevocable credits](credit-barriers.md)
@@ -138,6 +139,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md)
 - [Runs of the rebuilt data path](data-path-results.md)
 - [Separate machines](separate-machines.md)
+- [The new data path on separate machines](machines-two-commits.md)
 - [Results of 0.3.0 on separate machines](cluster-results.md)
 - [Scale-out of the rebuilt data path](scale-out.md)
 
