@@ -122,6 +122,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Holding a settlement until its credit has committed](disclosure.md)
 - [Barriers and recovery for irrevocable credits](credit-barriers.md)
 - [One ordered cycle, from a latency budget](fixed-costs.md)
+- [The cycle of a transfer with two commits](cycle-costs.md)
 - [Ordered cycles when cores are scarce](shared-cycle.md)
 - [Latency per hop, and where the owners are](hop-latency.md)
 - [The cost of the API threads](api-threads.md)
