@@ -121,6 +121,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Channels whose cost follows the traffic](channels.md)
 - [Holding a settlement until its credit has committed](disclosure.md)
 - [Barriers and recovery for irrevocable credits](credit-barriers.md)
+- [Pacing timers](timer-pacing.md)
 - [One ordered cycle, from a latency budget](fixed-costs.md)
 - [The cycle of a transfer with two commits](cycle-costs.md)
 - [Ordered cycles when cores are scarce](shared-cycle.md)
