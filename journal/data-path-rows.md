@@ -73,7 +73,7 @@ and takes 87 us, as in 0.4.0.
 ## One route for all requests
 
 At first, a rare operation, a retry and a failover travelled as objects, with a message type, a branch in the router and an executor of their own. They now take the rows' route: the router keeps a copy
-of the row for further attempts, and `Call` has only the messages that are no requests. That changed no cost that could be measured. Reads without a barrier, such as [a payee's lookup](two-commits.md),
+of the row for further attempts, and `Call` has only the messages that are no requests. Its own cost was not measured. Reads without a barrier, such as [a payee's lookup](two-commits.md),
 now wait for the end of the cycle and execute as a batch. Before that, their cache misses took 0.6 us in a profile; the gain was not measured separately.
 
 ## What is left

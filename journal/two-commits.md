@@ -9,7 +9,7 @@ needed a saga row, a timer, two index entries and a reply, and [the profile of a
 
 ## The options
 
-The latencies are those of a model of the network alone. A model check of the chosen design found no violation in 4.9 M states, and one whenever any of its 16 rules was removed.
+The latencies are those of a model of the network alone. An earlier model check of the chosen design, which omits recoveries, groups and cuts, found no violation in 4.9 M states, and one whenever any of its 16 rules was removed.
 
 | Option | p50 / p99, ms | Verdict |
 |---|---|---|
