@@ -58,6 +58,10 @@ The payee's entry stores the time of the settlement, as a difference. Matching b
 So most failures were older than this design: a shard that went back to before an earlier reconciliation forgot its findings, and the next window did not cover them.
 The last rules reach back 12 hours, and never into deleted history.
 
+The simulator then found a **double credit** that this test cannot produce, because its recoveries only truncate a log. A forced recovery can also keep the uncommitted tail of an owner that was cut off.
+With three commits such an entry only started a saga, which then found the surviving credit. With an attestation it settles. If the lost epoch had settled the same key, the comparison saw one missing credit and one missing debit,
+and repeated the credit. The reset now pairs the two, as a retry would. If both have one id but other terms, such as two captures of a hold, it lists both and repeats nothing.
+
 ## Removing each rule
 
 Each of 20 mutations fails at least one test of `CreditBarrierTest`, `AttestedRecoveryTest` or the random test. They remove the fence, either validation, the barrier, one reply, the shard's own barrier,

@@ -195,6 +195,27 @@ class AttestedRecoveryTest {
         assertThat(listLosses()).extracting(Losses.Transfer::id).containsExactly(lostId);
     }
 
+    @Test
+    void keepsOneCreditOfAKeyThatALostAndASurvivingEntrySettled() {
+        Runnable payeeRecovery = prepareRecovery(PAYEE_SHARD);
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(createRequest("key", PAYEE, 30, false));
+        rollback.run();
+        // An uncommitted entry that a recovery keeps is applied before the new generation suspends the channels.
+        cluster.setKnownGeneration(PAYER_SHARD, PAYEE_SHARD, 0);
+        TransferId id = settleTransfer("key", PAYEE);
+
+        for (int count = 0; count < 2; count++) {
+            cluster.reconcileShards();
+            cluster.deliverAllMessages();
+            assertPayeeBalance(30);
+        }
+        payeeRecovery.run();
+
+        cluster.assertBalances(PAYEE, 0, 0);
+        assertThat(listLosses()).extracting(Losses.Transfer::id).containsExactly(id);
+    }
+
     /** Applies a credit after a recovery that lost no message, but the creation or reopening of its account. The refusal stays in transit. */
     private TransferId refuseCredit(String change) {
         if (change.equals("closed")) {

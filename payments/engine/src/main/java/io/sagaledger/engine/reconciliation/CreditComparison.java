@@ -45,7 +45,7 @@ final class CreditComparison {
             TransferRecord transfer = TransferRecords.findById(
                     history, credit.transfer().id(), credit.stateValue() - CreditWindow.TIME_MARGIN_MILLIS);
             unmatched.add(
-                    transfer == null || transfer.getReason() != null
+                    transfer == null || !hasTerms(transfer, credit.transfer())
                             ? new Loss(
                                     credit.transfer(),
                                     Loss.State.OPEN,
@@ -58,6 +58,13 @@ final class CreditComparison {
                                             credit.transfer().timeMillis()));
         }
         return unmatched;
+    }
+
+    /** A lost epoch can have completed the same id with other terms, as by another capture of a hold. */
+    private static boolean hasTerms(TransferRecord transfer, Losses.Transfer credit) {
+        return transfer.getReason() == null
+                && transfer.getPayee() == credit.payee()
+                && transfer.getCapturedAmount() == credit.amount();
     }
 
     private static Loss createMissingCredit(TransferRecord transfer) {

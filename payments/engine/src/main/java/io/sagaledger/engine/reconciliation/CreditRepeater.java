@@ -14,6 +14,9 @@ public record CreditRepeater(MachineState state, HistoryAppender history) {
     /** Runs on the payer's shard when its channels with {@code peerShard} are reset, which discards the unanswered requests. */
     void sendRequests(int peerShard) {
         if (state.context.getRules().sendsIrrevocableCredits()) {
+            state.losses
+                    .listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_PENDING)
+                    .forEach(this::cancelDuplicateCredit);
             // This shard can lose these findings, and the peer then lets the next reconciliation start early enough.
             state
                     .losses
@@ -31,6 +34,34 @@ public record CreditRepeater(MachineState state, HistoryAppender history) {
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_PENDING)) {
             state.losses.putLoss(loss.withState(Loss.State.REPEAT_SENT, 0));
             state.context.sendMessage(peerShard, new Message.RepeatCredit(loss.transfer()));
+        }
+    }
+
+    /**
+     * A recovery can keep an uncommitted entry that settled a payment, and lose the epoch that settled it too. The payee then has the credit of
+     * that epoch, under another id or with other terms.
+     */
+    private void cancelDuplicateCredit(Loss pending) {
+        Losses.Transfer settled = pending.transfer();
+        for (Loss debit : state.losses.listByKeyHash(settled.id().keyHash())) {
+            Losses.Transfer credited = debit.transfer();
+            if (!credited.debitMissing()) {
+                continue;
+            }
+            if (credited.id().equals(settled.id())) {
+                // The operator resolves both sides.
+                state.losses.putLoss(pending.withState(Loss.State.OPEN, 0));
+                return;
+            }
+            if (debit.state() == Loss.State.OPEN
+                    && credited.payee() == settled.payee()
+                    && credited.amount() == settled.amount()
+                    && credited.currency().equals(settled.currency())) {
+                state.losses.putLoss(
+                        debit.withState(Loss.State.RETRIED, settled.id().sequence()));
+                state.losses.putLoss(pending.withState(Loss.State.REPEATED, credited.timeMillis()));
+                return;
+            }
         }
     }
 

@@ -289,7 +289,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     private void recordVanishedCredits(int peerShard, PeerReport report) {
         Set<TransferId> executedIds = report.credits().stream()
                 .filter(finding -> finding.state() != Loss.State.REPEAT_PENDING)
-                .map(finding -> finding.transfer().id())
+                .flatMap(finding -> streamPaidIds(finding.transfer().id()))
                 .collect(Collectors.toSet());
         List<Loss> vanished = state.losses.listByPeer(peerShard, loss -> {
             long creditMillis = getUnmatchedCreditMillis(loss);
@@ -304,6 +304,16 @@ public final class PaymentReconciler implements ChannelReconciler {
                 default -> recordFinding(new Loss(loss.transfer().toMissingCredit(), Loss.State.OPEN));
             }
         }
+    }
+
+    /** Returns {@code creditId}, and the id of the transfer that has taken over that credit, if any. */
+    private Stream<TransferId> streamPaidIds(TransferId creditId) {
+        Loss debit = state.losses.findLoss(creditId, true);
+        return debit != null
+                        && debit.state() == Loss.State.RETRIED
+                        && context.getRules().sendsIrrevocableCredits()
+                ? Stream.of(creditId, new TransferId(creditId.shard(), debit.stateValue(), creditId.keyHash()))
+                : Stream.of(creditId);
     }
 
     /** Returns the time of the payee's credit entry if there is one that no transfer record matches, and otherwise -1. */
