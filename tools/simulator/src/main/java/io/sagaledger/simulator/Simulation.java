@@ -22,6 +22,7 @@ import io.sagaledger.simulator.runtime.TraceEvent;
 import io.sagaledger.simulator.workload.ClosureProbe;
 import io.sagaledger.simulator.workload.LivenessProbe;
 import io.sagaledger.simulator.workload.RandomWorkload;
+import io.sagaledger.simulator.workload.TailConflicts;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -182,6 +183,7 @@ public final class Simulation {
     private void runForcedRecoveryPhase() {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "forced recovery");
         workload.setRunning(true);
+        new TailConflicts(cluster, client, probe, random.split()).scheduleConflicts();
         closures.scheduleChanges();
         new ForcedRecoveryPhase(cluster, random.split()).loseEntries();
         cluster.awaitServing();
