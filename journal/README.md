@@ -129,6 +129,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Ordered cycles when cores are scarce](shared-cycle.md)
 - [Latency per hop, and where the owners are](hop-latency.md)
 - [The cost of the API threads](api-threads.md)
+- [The edges: API threads, load generator and link proxy](edge-costs.md)
 - [Cache misses and memory fences on the workers](apply-misses.md)
 - [What the saga engine costs](engine-cost.md)
 - [Ahead-of-time cache](aot-cache.md)
