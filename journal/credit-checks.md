@@ -86,13 +86,24 @@ credits after a closure.
 
 ## Results
 
-All ran with attestations, on 20 shared cores with a load average of 60 to 130.
+All ran with attestations, on 20 shared cores, mostly at a load average of 60 to 130.
 
 | Check | Result |
 |---|---|
 | `verify --rounds 1`, seeds 101 to 103 | Two violations of P12 in seed 101, explained below. Seeds 102 and 103 passed. Only 103 had the lookup in the worker. |
 | `simulate --seed 3000000 --count 1000` | All passed |
+| `simulate --seed 4000000 --count 1000`, with a longer loss before forced recoveries | One double credit, explained below |
+| `simulate --seed 5000000 --count 2000`, after its fix | No violation. Two seeds completed no transfer at startup, because the races kept the banks suspended; they now start with the faults. |
+| `bin/test-upgrade`, with the lookup in the gateway and in the worker | Both passed |
 | 30 scripts for earlier bugs of credits, freezes, reads and forced recovery, with the lookup in the gateway | All passed |
+
+## A double credit that 1,500 seeds had missed
+
+An owner that is cut off still logs requests. If a forced recovery keeps that tail, applying it settles each attested payment at once, although the lost epoch may have settled the same key under another id.
+The [reconciliation](credit-barriers.md) then repeated the credit. Reading it showed a second case: the two epochs capture one hold with different amounts, and nothing was listed. Without attestations, both sagas were still open, and took the surviving credit.
+
+`DivergentTailScenarioTest` scripts both. The workload now sends conflicting requests to all sites at the moment of the cut, and 6 of 200 seeds failed before the fix. So the mutations had shown that the checks
+can fail, but not that the workload reaches the states for which no rule exists yet.
 
 ## Two violations of P12
 

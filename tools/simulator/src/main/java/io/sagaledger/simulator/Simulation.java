@@ -122,6 +122,7 @@ public final class Simulation {
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
         faults.startFaults();
+        workload.startRaces();
         ArchiveOutages.startOutages(cluster, archiveRandom);
         if (upgrades) {
             upgrade.startUpgrade();

@@ -98,6 +98,10 @@ public final class RandomWorkload {
         client.repeatTask(
                 2 * SECOND,
                 new WindowWorkload(client, cluster.getTopology().sharding().shardCount())::startClose);
+    }
+
+    /** The races stall channels, so they count as faults. */
+    public void startRaces() {
         client.repeatTask(
                 Randoms.generateLogUniform(random, MIN_RACE_INTERVAL_NANOS, MAX_RACE_INTERVAL_NANOS),
                 new CreditRaces(cluster, client, fixture, generator, observers, random.split())::startRace);
