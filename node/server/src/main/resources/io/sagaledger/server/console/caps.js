@@ -44,7 +44,8 @@ export function renderCaps() {
 
 /** @param {Cap} cap */
 function createRow(cap) {
-  const severity = cap.headroom <= 0 ? "error" : computeHeadroomFraction(cap) < LOW_HEADROOM_FRACTION ? "warning" : "success";
+  const severity =
+    cap.headroom <= 0 ? "error" : computeHeadroomFraction(cap) < LOW_HEADROOM_FRACTION ? "warning" : "success";
   return [
     cap.participant,
     ...[cap.amount, cap.exposure, cap.reserved].map((amount) => formatAmount(amount, cap.currency)),

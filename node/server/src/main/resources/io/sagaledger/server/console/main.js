@@ -3,11 +3,11 @@
 /** @import {ClusterMap, Latency, Status, Timeline} from "./api.js" */
 import { ApiError, deleteToken, fetchJson, getToken, saveToken } from "./api.js";
 import { refreshAudit, runDeepAudit } from "./audit.js";
+import { refreshCaps, renderCaps } from "./caps.js";
 import { getElement, getInput } from "./dom.js";
 import { formatError, setFractionDigits } from "./format.js";
 import { hasCurrentCounters, SampleHistory } from "./history.js";
 import { renderIncidents } from "./incidents.js";
-import { refreshCaps, renderCaps } from "./caps.js";
 import { refreshParticipants, renderParticipants } from "./participants.js";
 import { renderPlots } from "./plots.js";
 import { runSearch } from "./search.js";
