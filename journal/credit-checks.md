@@ -94,6 +94,7 @@ All ran with attestations, on 20 shared cores, mostly at a load average of 60 to
 | `simulate --seed 3000000 --count 1000` | All passed |
 | `simulate --seed 4000000 --count 1000`, with a longer loss before forced recoveries | One double credit, explained below |
 | `simulate --seed 5000000 --count 2000`, after its fix | No violation. Two seeds completed no transfer at startup, because the races kept the banks suspended; they now start with the faults. |
+| `simulate --seed 5000000 --count 1400`, with that change | One move did not end within 30 s. A settings change got no answer if one confirmation covered it and a version jump before it, as in 0.4.0. That is fixed. |
 | `bin/test-upgrade`, with the lookup in the gateway and in the worker | Both passed |
 | 30 scripts for earlier bugs of credits, freezes, reads and forced recovery, with the lookup in the gateway | All passed |
 

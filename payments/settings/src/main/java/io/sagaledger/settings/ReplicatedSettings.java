@@ -221,8 +221,12 @@ public final class ReplicatedSettings {
         long previousVersion = getEnforcedVersion();
         confirmedVersions[sourceShard] = version;
         hashValue(sourceShard, writer -> writer.writeVarLong(version));
-        LongStream.rangeClosed(previousVersion + 1, getEnforcedVersion())
-                .limit(MAX_NOTIFIED_VERSION_COUNT)
+        long enforcedVersion = getEnforcedVersion();
+        long lastEarlyVersion = Math.min(enforcedVersion, previousVersion + MAX_NOTIFIED_VERSION_COUNT);
+        LongStream.rangeClosed(previousVersion + 1, lastEarlyVersion).forEach(outputs::onVersionEnforced);
+        // One confirmation can cover a jump and the changes that followed it.
+        LongStream.rangeClosed(
+                        Math.max(lastEarlyVersion, enforcedVersion - MAX_NOTIFIED_VERSION_COUNT) + 1, enforcedVersion)
                 .forEach(outputs::onVersionEnforced);
     }
 
