@@ -70,6 +70,16 @@ At 560,000/s, the first build finished 465,000 to 531,000/s on 25 to 30 cores wi
 - **A steady replica's timers run at every third tick.** They then only renew leases. Read rounds also no longer cause a comparison of the status. The two took 1.8 us in the profile, and their own gain is below the noise of the runs.
   In 100 simulated takeovers, all shards were owned after 661 to 922 ms, with the same mean with and without it.
 
+The final defaults were not run at full size. The row in bold has their intervals, on an earlier build.
+
+`storm` at 24,000/s on 5 x 1 nodes with 20 shards, on 12 cores:
+
+| Build | Shards owned; sagas finished; slowest transfer, ms | The cycle's threads waited for a core |
+|---|---|---|
+| Before (`6ee55091`) | 819; 1,730; 2,170 | 1.1% |
+| After (`048a52b3`), first run | 1,034; 3,541; 3,574 | 14.4%, although the run used 5.2 cores. Its p50 was 40 ms higher before the fault too. |
+| After, second run | 814; 1,723; 1,906 | 1.5% |
+
 ## No gain
 
 The first four are from a run on 12 cores of a busy host, with cycles of 4 ms and entries every 8 ms, which had 249 / 347 ms and 8.1 cores.
@@ -104,6 +114,6 @@ that is 8,192 B, at the same CPU time. Whether the device wrote the whole unit w
 
 ## What stands in the way
 
-- **At 60,000/s, the hops.** The cores are about 5.5 plus 14 divided by the interval in milliseconds, so 6 cores need both a lower cost per saga and a cycle of over 10 ms. Each hop that is removed pays for a longer cycle.
+- **At 60,000/s, the hops.** The cores are about 5.5 plus 16 divided by the interval in milliseconds, so 6 cores need both a lower cost per saga and a cycle of over 10 ms. Each hop that is removed pays for a longer cycle.
   The payee's node could pass a transfer on to the payer's instead of answering the lookup, which would save one.
 - **Consensus, the sockets and the WAL** took 33 us per saga at 60,000/s and about 7 at 300,000/s, against a budget of 1.5. These changes remove under a tenth of that. A sync alone costs about 200 us of CPU time.
