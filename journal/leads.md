@@ -39,6 +39,9 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## API and clients
 
+- A worker decodes the row of a rare operation in `RequestBatch` without catching `MalformedDataException`, so a request that encodes but does not decode would throw on the worker's thread. 700 requests with extreme values for each route with fields found none, but reached no backend for refunds, verdicts, new operator tokens and the deletion of a currency.
+- The lookup of a payee is charged to no participant, and has no timeout other than its link's.
+- Until an upgrade to level 5 is finalized, a lookup yields nothing, so a transfer to a bank that approves credits takes the two commits that the hint of 0.4.0 saved.
 - A node stays `degraded` for about 9 s after its own isolation, and meanwhile routes writes to the nearest site. If that site has just been cut off, they wait 1 s, and a problem that is not definitive becomes a 504.
 - A bank's reads of the archive queue without a timeout, and its own live event streams wait behind them. Its own flood may also get the opening of a stream refused.
 - In one of four floods of freezes, on cold and starved nodes, five freezes of others got 503. `-V=true` as a positional argument still prints the version.
@@ -59,6 +62,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 ## Weak checks
 
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
+- P12's check skips every request that started before the recovery from the last fault of several sites, even if only the later fault failed it.
 - The simulator has no restore from a backup, so no attestation crosses one there. Its random runs miss [two rules of irrevocable credits](credit-checks.md#mutations).
 - No test aims at `ControlClient.commitOrRepeatChange`, at the wiring of `SystemClock.getSlewNanos`, or at that of F116 in `NodeReplicas`.
 - The simulator forces its recovery last, and checks no group's reason after it.

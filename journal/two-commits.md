@@ -1,6 +1,6 @@
 # Two commits instead of three
 
-"us" is CPU time per saga of `peak`, summed over all five replicas. [Barriers](credit-barriers.md), [disclosure](disclosure.md) and [the checks](two-commits-checks.md) have files of their own.
+"us" is CPU time per saga of `peak`, summed over all five replicas. [Barriers](credit-barriers.md), [disclosure](disclosure.md) and [the checks](credit-checks.md) have files of their own.
 
 ## The problem
 

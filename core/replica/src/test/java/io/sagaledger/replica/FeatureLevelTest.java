@@ -172,6 +172,20 @@ class FeatureLevelTest {
     }
 
     @Test
+    void answersCallWithUnknownTag() {
+        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+
+        receiveMessage(host, MessageType.CALL, message -> {
+            message.writeLong(9);
+            message.writeByte(126);
+        });
+
+        assertThat(frames)
+                .anySatisfy(frame ->
+                        assertThat(frame).asString(StandardCharsets.ISO_8859_1).contains("cannot decode the request"));
+    }
+
+    @Test
     void refusesForwardedWriteWithUnknownOperationCodeWithoutLoggingIt() {
         ShardHost host = startOwner(new FeatureLevelConfig(1, 5, 5));
 

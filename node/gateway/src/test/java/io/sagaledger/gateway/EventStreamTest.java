@@ -326,13 +326,15 @@ class EventStreamTest extends EventTestBase {
     void keepsReadingItsPositionWhileClientIsSlow() throws Exception {
         List<Response.Transfer> transfers = Collections.nCopies(256, FakeBackend.createCompletedTransfer("key"));
         CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
+        long endOffset = 100_000;
         backend.override = request -> {
             if (request instanceof ListEvents read && read.offset() > 0) {
-                if (read.limit() == 0) {
+                // A stream that has reached endOffset renews its position too, without being blocked.
+                if (read.limit() == 0 && read.offset() < endOffset) {
                     renewals.countDown();
                 }
                 // An endless history would keep the feed's event loop too busy for its timers.
-                return read.offset() < 100_000
+                return read.offset() < endOffset
                         ? FakeBackend.createFullPage(transfers, read.offset())
                         : Response.EventPage.createEmpty(read.offset());
             }

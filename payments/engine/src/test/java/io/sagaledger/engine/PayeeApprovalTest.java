@@ -266,9 +266,10 @@ class PayeeApprovalTest {
         assertThat(cluster.getTransfer(startTransfer("refused")).reasonCode()).isEqualTo("AB08");
     }
 
-    @Test
-    void asksInTheFirstCommitWithAHintAndIgnoresTheHintOnARetry() {
-        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksInTheFirstCommitWithAHintAndIgnoresTheHintOnARetry(boolean attested) {
+        Response.Attestation hint = findPayee(attested);
         var waiting = (Response.Transfer)
                 cluster.submitRequest(createRequest("key", PAYEE, 100, false).withAttestation(hint));
 
@@ -284,10 +285,11 @@ class PayeeApprovalTest {
         }
     }
 
-    @Test
-    void hidesAHintedTransferUntilThePayeeIsAsked() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hidesAHintedTransferUntilThePayeeIsAsked(boolean attested) {
         setUrls("sender", URL, null);
-        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        Response.Attestation hint = findPayee(attested);
         TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false).withAttestation(hint))
                 .id();
 
@@ -297,9 +299,10 @@ class PayeeApprovalTest {
         assertThat(describeTasks()).containsExactly("PAYER REQUEST", "PAYER CANCEL_NOTICE");
     }
 
-    @Test
-    void showsTheTransferOfAVisibleCreditIfTheUrlWasRemovedAfterTheHint() {
-        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsTheTransferOfAVisibleCreditIfTheUrlWasRemovedAfterTheHint(boolean attested) {
+        Response.Attestation hint = findPayee(attested);
         setUrls("receiver", null, null);
         var transfer = (Response.Transfer)
                 cluster.submitRequest(createRequest("key", PAYEE, 100, false).withAttestation(hint));
@@ -332,10 +335,11 @@ class PayeeApprovalTest {
                 .containsExactly(id + " CREDIT_NOTICE");
     }
 
-    @Test
-    void namesAHintedPayeesParticipantOnlyOnceItIsAsked() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesAHintedPayeesParticipantOnlyOnceItIsAsked(boolean attested) {
         setUrls("sender", URL, null);
-        var hint = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        Response.Attestation hint = findPayee(attested);
         Response.Transfer unfunded = cluster.runSaga(
                 createRequest("unfunded", PAYEE, 9_000_000, false).withAttestation(hint));
         Response.Transfer declined =
@@ -348,6 +352,14 @@ class PayeeApprovalTest {
                 .containsOnly(Response.Transfer.UNKNOWN_PARTICIPANT);
         assertThat(cluster.runSaga(new SubmitVerdict(approving.id(), true, 1)).payeeParticipantId())
                 .isEqualTo(receiver.participantId());
+    }
+
+    /** Returns the payee's attestation, or the hint that the log of a release before 0.5.0 has instead. */
+    private Response.Attestation findPayee(boolean attested) {
+        var attestation = (Response.Attestation) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        return attested
+                ? attestation
+                : Response.Attestation.ofHint(attestation.participantId(), attestation.currencyNumber());
     }
 
     private void exceedNoticeByteLimit() {

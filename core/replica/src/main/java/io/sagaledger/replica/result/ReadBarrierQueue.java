@@ -54,7 +54,7 @@ public final class ReadBarrierQueue {
         getOpenBatch().tasks.add(new Task(read, callback));
     }
 
-    /** Passes {@code read} to the {@link ReadExecutor} after a barrier, or fails its address. */
+    /** Passes {@code read} to the {@link ReadRows.Executor} after a barrier, or fails its address. */
     public void addRow(RequestRow read, int sink, long callId) {
         getOpenBatch().rowCount++;
         rows.addRead(read, sink, callId);

@@ -26,7 +26,6 @@ public final class CallbackClient implements ClientSink {
 
     public void submitRequest(
             Principal principal, MachineRequest request, int shard, Consumer<MachineResponse> callback) {
-
         callbacks.add(++lastRequestId, callback);
         router.routeRequest(
                 RequestRow.of(principal, request, shard, protocol.getRequestFormat()), client, lastRequestId);

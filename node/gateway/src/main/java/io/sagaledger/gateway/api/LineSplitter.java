@@ -95,7 +95,7 @@ final class LineSplitter {
         lineEnd = ByteSearch.findLineFeed(buffer, lineStart);
     }
 
-    /** Makes room for up to {@code byteCount} bytes after the incomplete line, and returns how many fit, which is at least 1. */
+    /** Frees capacity for up to {@code byteCount} bytes after the incomplete line, and returns how many fit, which is at least 1. */
     private int prepareBuffer(int byteCount) {
         if (dataEnd - lineStart == maxBufferedBytes) {
             discardedBytesBlank = isLineBlank();

@@ -208,7 +208,6 @@ public final class JsonOutput {
 
     /** Returns false unless {@code text} consists of printable ASCII characters that need no escape. */
     private boolean tryCopyPlainText(String text, int start) {
-
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
             if (character < ' ' || character > '~' || character == '"' || character == '\\') {

@@ -174,7 +174,6 @@ public final class OperationExecutor {
     private final class RowReceiver implements ClientSink {
         @Override
         public void sendRow(long requestId, ResponseRow row) {
-
             boolean reportsDuration = openRows.reportsDuration(requestId);
             OperationStart start = openRows.removeRow(requestId);
             Principal viewer = start.source().getPrincipal();
@@ -197,7 +196,6 @@ public final class OperationExecutor {
 
         @Override
         public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
-
             new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
         }
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Books and lists settlements on their participant's pool shard, and reads exposures at a cut. */
 public record CapOperations(MachineState state) {
-    /** Leaves room for the other terms of an exposure. */
+    /** Leaves enough of the range of a long for the other terms of an exposure. */
     private static final long MAX_SETTLED_AMOUNT = 1L << 61;
 
     ApplyResult bookSettlement(Caller caller, BookSettlement request) {

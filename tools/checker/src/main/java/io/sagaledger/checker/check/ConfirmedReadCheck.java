@@ -76,7 +76,7 @@ final class ConfirmedReadCheck implements Check {
             }
             Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
             if (credited != null
-                    && (credited.groupId() != null || credited.isSettledWithoutReply())
+                    && mayBeCountedInAdvance(credited, cut)
                     && history.wasAttemptedBy(credited, cut.endMicros())) {
                 laterCreditSums.addAll(laterCreditSums.stream()
                         .map(sum -> sum + entry.amount())
@@ -84,6 +84,13 @@ final class ConfirmedReadCheck implements Check {
             }
         }
         return false;
+    }
+
+    /** A cut counts a leg from the commit of its group, and an irrevocable credit only if it reads the payer too. */
+    private static boolean mayBeCountedInAdvance(Transfer credited, Call cut) {
+        return credited.groupId() != null
+                || (credited.isSettledWithoutReply()
+                        && cut.result().accounts().stream().anyMatch(account -> account.id() == credited.payer()));
     }
 
     /** Returns whether the balance was too low at any entry from the newest that was acknowledged before the first attempt until the decline. */

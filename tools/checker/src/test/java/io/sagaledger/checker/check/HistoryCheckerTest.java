@@ -171,6 +171,33 @@ class HistoryCheckerTest {
         assertViolation("P6: a cut matches no current entry");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void detectsCutThatCountsACreditInTransitWithoutReadingItsPayer(boolean readsPayer, boolean violates) {
+        history.removeCalls(Operation.TRANSFER, "s1");
+        history.addCall(REQUEST, "s1", 10, 504, PROBLEM);
+        history.events.removeIf(event ->
+                event instanceof Call call && call.finalRead() && call.request().account() == ForgedHistory.PAYEE);
+        String time = "1970-01-01T00:00:10Z";
+        for (String site : List.of("s1", "s2")) {
+            history.addFinalAccount(
+                    site,
+                    ForgedHistory.PAYEE,
+                    new Entry(3, "t1", "credit", 30, 120, 10, time),
+                    new Entry(2, "t2", "hold", 10, 90, 10, time),
+                    new Entry(1, null, "opening", 100, 100, 0, time));
+        }
+        // The payee's balance is that of its first entry, plus the credit.
+        var payee = new Result.Account(ForgedHistory.PAYEE, "open", 130, 0, 0, null, null, null);
+        var payer = new Result.Account(ForgedHistory.PAYER, "open", 70, 0, 0, null, null, null);
+        addResponse(
+                Request.create(Operation.GET_ACCOUNTS),
+                Result.ofAccounts(readsPayer ? List.of(payer, payee) : List.of(payee)));
+
+        assertThat(history.formatViolations().contains("P6: a cut matches no current entry"))
+                .isEqualTo(violates);
+    }
+
     /** The read is at second 21, and is valid so far. */
     private void readPayeeBeforeCreditWithoutAcknowledgement() {
         history.removeCalls(Operation.TRANSFER, "s1");
