@@ -51,11 +51,16 @@ The payments that wait at a half-used cap are those of the smallest banks, whose
 
 ## Cost in `scheme`
 
-Not measured on a quiet host. `bench --workload scheme --caps half-used` or `--caps exhausted` runs it.
+The target, a loss of at most 5% of the highest rate, is **not measured**. At c5ad594e, three runs without caps alternated with three of `--caps half-used`, on an idle 32-core host:
+
+    bin/sagaledger bench --workload scheme --nodes-per-site 1 --accounts 500000 --rate 30000 --warmup-s 18 --duration-s 10 --check-fraction 0.002
+
+I gave each run 85 s, which was too little. That ended every capped run in its final checks, before its report, and one of `--caps exhausted` printed no report either. Without caps, p99 was 472 to 480 ms at 619 to 660 µs per payment.
+The host's CPU time for a whole run was 1,012 to 1,046 s without caps, and 1,016 to 1,097 s with them, including the creation of 1,000 caps but not the end of the checks.
 
 ## Checks
 
 Seven deliberate faults each failed the engine's tests: an exchange that keeps half of what it returns, a decline before all shards have confirmed, spending receipts above the cap, using an allowance of the previous cap, granting
 during a recovery, a recount without the sagas in flight, and the late waiter above.
 
-Neither the simulator nor `verify` judges a single decline during a run, because a fault can delay a receipt without a bound. 180 simulator seeds passed, about half of them with caps. Both tools end by paying exactly the headroom, which fails after any lost or duplicated allowance.
+Neither the simulator nor `verify` judges a single decline during a run, because a fault can delay a receipt without a bound. 180 simulator seeds passed, about half of them with caps, and 8 of 10 failed when an exchange kept a sixteenth of what it returned. Both tools end by paying exactly the headroom, which fails after any lost or duplicated allowance.
