@@ -74,7 +74,7 @@ class ContinuousBackupTest {
     private static final long AMOUNT = 10;
 
     /** Fills a history block in every shard, so that the bases have history. */
-    private static final int TRANSFERS_BEFORE_ARCHIVING = 1_500;
+    private static final int TRANSFERS_BEFORE_ARCHIVING = 2_000;
 
     private static final int LOCAL_HISTORY_SECONDS = 12;
     private static final ClusterOptions RESTORED_OPTIONS = new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE);
