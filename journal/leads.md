@@ -41,7 +41,6 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - A worker decodes the row of a rare operation in `RequestBatch` without catching `MalformedDataException`, so a request that encodes but does not decode would throw on the worker's thread. 700 requests with extreme values for each route with fields found none, but reached no backend for refunds, verdicts, new operator tokens and the deletion of a currency.
 - The lookup of a payee is charged to no participant, and has no timeout other than its link's.
-- Until an upgrade to level 5 is finalized, a lookup yields nothing, so a transfer to a bank that approves credits takes the two commits that the hint of 0.4.0 saved.
 - A node stays `degraded` for about 9 s after its own isolation, and meanwhile routes writes to the nearest site. If that site has just been cut off, they wait 1 s, and a problem that is not definitive becomes a 504.
 - A bank's reads of the archive queue without a timeout, and its own live event streams wait behind them. Its own flood may also get the opening of a stream refused.
 - In one of four floods of freezes, on cold and starved nodes, five freezes of others got 503. `-V=true` as a positional argument still prints the version.
