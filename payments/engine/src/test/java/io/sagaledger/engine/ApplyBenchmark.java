@@ -8,10 +8,13 @@ import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Effect;
@@ -24,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -31,7 +35,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures one thread that applies transfers to the 20 shards of a node, then snapshots. History records are counted and
- * discarded. {@code docs/internals/state-machine.md} has the command.
+ * discarded. {@code docs/internals/state-machine.md} has the command. With a leg count as its argument, it measures splits instead.
  */
 final class ApplyBenchmark implements HistoryWriter {
     private static final Sharding SHARDING = new Sharding(20);
@@ -54,8 +58,12 @@ final class ApplyBenchmark implements HistoryWriter {
     public static void main(String[] arguments) {
         ApplyBenchmark benchmark = new ApplyBenchmark();
         benchmark.createAccounts();
+        int legCount = arguments.length == 0 ? 1 : Integer.parseInt(arguments[0]);
         for (int run = 0; run < 6; run++) {
-            benchmark.measureTransfers();
+            benchmark.measureTransfers(legCount);
+        }
+        if (arguments.length > 0) {
+            return;
         }
         benchmark.measureSnapshot();
         benchmark.createHolds();
@@ -82,16 +90,18 @@ final class ApplyBenchmark implements HistoryWriter {
         System.out.printf("heap: %d B/account%n", (measureHeapBytes() - heapBytes) / ACCOUNT_COUNT);
     }
 
-    private void measureTransfers() {
+    /** Measures plain transfers if {@code legCount} is 1, and otherwise the legs of splits. */
+    private void measureTransfers(int legCount) {
         long initialBytes = Arrays.stream(historyBytes).sum();
         long elapsedNanos = 0;
         for (int count = 0; count < ROUNDS_PER_RUN; count++, round++) {
             List<List<Request>> writes = Stream.<List<Request>>generate(ArrayList::new)
                     .limit(machines.length)
                     .toList();
-            for (int index = 0; index < TRANSFERS_PER_ROUND; index++) {
+            for (int index = 0; index < TRANSFERS_PER_ROUND / legCount; index++) {
                 long payer = 1 + random.nextLong(ACCOUNT_COUNT);
-                writes.get(SHARDING.getShard(payer)).add(createTransfer(payer, false));
+                writes.get(SHARDING.getShard(payer))
+                        .add(legCount == 1 ? createTransfer(payer, false) : createSplit(payer, legCount));
             }
             long startNanos = System.nanoTime();
             for (shard = 0; shard < machines.length; shard++) {
@@ -99,7 +109,7 @@ final class ApplyBenchmark implements HistoryWriter {
             }
             elapsedNanos += System.nanoTime() - startNanos;
         }
-        long transferCount = (long) ROUNDS_PER_RUN * TRANSFERS_PER_ROUND;
+        long transferCount = (long) ROUNDS_PER_RUN * (TRANSFERS_PER_ROUND / legCount) * legCount;
         System.out.printf(
                 "apply: %d ns/transfer, history: %d B/transfer%n",
                 elapsedNanos / transferCount, (Arrays.stream(historyBytes).sum() - initialBytes) / transferCount);
@@ -184,6 +194,20 @@ final class ApplyBenchmark implements HistoryWriter {
                 null,
                 hold,
                 true);
+    }
+
+    private Request createSplit(long payer, int legCount) {
+        List<GroupLeg> legs = IntStream.range(0, legCount)
+                .mapToObj(index -> new GroupLeg(
+                        index,
+                        payer,
+                        1 + random.nextLong(ACCOUNT_COUNT),
+                        1 + random.nextLong(10_000),
+                        "EUR",
+                        Principal.OPERATOR.participantId()))
+                .toList();
+        return new CreateTransferGroup(
+                new UUID(random.nextLong(), random.nextLong()).toString(), legs, 10_000, null, Metadata.of(Map.of()));
     }
 
     private static double measureMillis(Runnable action) {

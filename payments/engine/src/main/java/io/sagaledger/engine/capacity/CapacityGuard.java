@@ -26,7 +26,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.settings.ReplicatedSettings;
 import java.time.Duration;
-import java.util.Set;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,9 +174,9 @@ public final class CapacityGuard {
      * Checks a new group that this shard would coordinate. Another shard can only fail a group for which it has no capacity, so each
      * coordinator keeps to its part of what the participant may use there. It assumes that the shards have equal capacities.
      */
-    public Response.@Nullable Problem checkGroup(int participantId, Set<Integer> shards) {
+    public Response.@Nullable Problem checkGroup(int participantId, BitSet shards) {
         long budgetBytes = Math.min(MAX_GROUP_BYTES, getSagaHeapBytes() / GROUP_HEAP_DIVISOR);
-        for (int shard : shards) {
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
             long maxBytes = shard == context.getShard()
                     ? budgetBytes
                     : budgetBytes / context.getSharding().shardCount();

@@ -1,23 +1,23 @@
 package io.sagaledger.engine.group;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.TransferId;
-import java.util.Collection;
-import java.util.HashMap;
+import io.sagaledger.replica.machine.Sharding;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.PSortedMap;
-import org.pcollections.TreePMap;
 
 /** The open groups that one shard coordinates, and its branches of any shard's groups. */
 public final class GroupTable {
@@ -31,22 +31,25 @@ public final class GroupTable {
     private static final long MIN_LONG_DURATION_MILLIS = 60_000;
 
     private final MachineContext context;
-    private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
-    private final Map<Long, TransferId> groupIdsByKeyHash = new HashMap<>();
-    private PSortedMap<Long, Branch> branchesByNumber = TreePMap.empty();
-    private final AccountGroupIndex undecidedBranches = new AccountGroupIndex();
+    private final LongObjectHashMap<OpenGroup> groupsBySequence = new LongObjectHashMap<>();
+
+    /** The order of the open groups. It changes only when one starts or ends. */
+    private final NavigableMap<Long, Long> startMillisBySequence = new TreeMap<>();
+
+    private final LongObjectHashMap<TransferId> groupIdsByKeyHash = new LongObjectHashMap<>();
+    private final LongHashSet committedSequences = new LongHashSet();
+    private final BranchMap branchesByNumber = new BranchMap();
+    private final AccountGroupIndex branchIndex = new AccountGroupIndex();
+
     /** The longest duration among the long groups whose keys may be unexpired, and the last end among them. */
     private long longestDurationMillis;
 
     private long longGroupEndMillis;
-    private final AccountGroupIndex committedBranches = new AccountGroupIndex();
-    private final Set<Long> committedSequences = new TreeSet<>();
-    private final Set<Long> committedGroupNumbers = new TreeSet<>();
     private final UsageCounter usedBytes = new UsageCounter();
     private final UsageCounter coordinatedLegCounts = new UsageCounter();
 
     /** By shard, what the groups that this shard coordinates use there. */
-    private final Map<Integer, UsageCounter> demandByShard = new TreeMap<>();
+    private final IntObjectHashMap<UsageCounter> demandByShard = new IntObjectHashMap<>();
 
     public GroupTable(MachineContext context) {
         this.context = context;
@@ -76,20 +79,6 @@ public final class GroupTable {
         return demand == null ? 0 : demand.get(participantId);
     }
 
-    /** Returns, by shard, the bytes of a group's record, branches and sagas. */
-    private Map<Integer, Long> estimateDemandBytes(List<GroupLeg> legs, int detailBytes) {
-        Map<Integer, Long> bytesByShard =
-                new TreeMap<>(Map.of(context.getShard(), (long) LEG_BYTES * legs.size() + detailBytes));
-        for (GroupLeg leg : legs) {
-            bytesByShard.merge(
-                    context.getSharding().getShard(leg.payer()),
-                    (long) LEG_BYTES + SAGA_BYTES + detailBytes,
-                    Long::sum);
-            bytesByShard.merge(context.getSharding().getShard(leg.payee()), (long) LEG_BYTES, Long::sum);
-        }
-        return bytesByShard;
-    }
-
     public @Nullable OpenGroup findGroup(TransferId id) {
         OpenGroup group = groupsBySequence.get(id.sequence());
         return group != null && group.id().equals(id) ? group : null;
@@ -97,19 +86,27 @@ public final class GroupTable {
 
     /** Returns the id of the open group with {@code keyHash}, or null. It may omit a group that started at or after {@code cutoffMillis}. */
     public @Nullable TransferId findOldGroupId(long keyHash, long cutoffMillis) {
-        return groupsBySequence.isEmpty()
-                        || groupsBySequence.firstEntry().getValue().startMillis() >= cutoffMillis
-                ? null
-                : groupIdsByKeyHash.get(keyHash);
+        return getOldestStartMillis() >= cutoffMillis ? null : groupIdsByKeyHash.get(keyHash);
+    }
+
+    private long getOldestStartMillis() {
+        return startMillisBySequence.isEmpty()
+                ? Long.MAX_VALUE
+                : startMillisBySequence.firstEntry().getValue();
     }
 
     /** Returns the open groups, oldest first. */
     public List<OpenGroup> listGroups() {
-        return List.copyOf(groupsBySequence.values());
+        return startMillisBySequence.keySet().stream()
+                .map(groupsBySequence::get)
+                .toList();
     }
 
     public List<OpenGroup> listCommittedGroups() {
-        return committedSequences.stream().map(groupsBySequence::get).toList();
+        return Arrays.stream(committedSequences.toArray())
+                .sorted()
+                .mapToObj(groupsBySequence::get)
+                .toList();
     }
 
     public void putGroup(OpenGroup group) {
@@ -117,6 +114,7 @@ public final class GroupTable {
             committedSequences.add(group.id().sequence());
         }
         if (groupsBySequence.put(group.id().sequence(), group) == null) {
+            startMillisBySequence.put(group.id().sequence(), group.startMillis());
             groupIdsByKeyHash.put(group.id().keyHash(), group.id());
             countGroup(group, 1);
         }
@@ -124,7 +122,10 @@ public final class GroupTable {
 
     public void removeGroup(OpenGroup group) {
         groupsBySequence.remove(group.id().sequence());
-        groupIdsByKeyHash.remove(group.id().keyHash(), group.id());
+        startMillisBySequence.remove(group.id().sequence());
+        if (group.id().equals(groupIdsByKeyHash.get(group.id().keyHash()))) {
+            groupIdsByKeyHash.remove(group.id().keyHash());
+        }
         committedSequences.remove(group.id().sequence());
         countGroup(group, -1);
     }
@@ -141,98 +142,122 @@ public final class GroupTable {
 
     /** Returns a time that is not after the start of any open group, or of a long one with an unexpired key. Only its first leg has that key. */
     public long findFirstKeyedMillis(long keyCutoffMillis) {
-        long openMillis = groupsBySequence.isEmpty()
-                ? Long.MAX_VALUE
-                : groupsBySequence.firstEntry().getValue().startMillis();
+        long openMillis = getOldestStartMillis();
         return longestDurationMillis > 0 && longGroupEndMillis >= keyCutoffMillis
                 ? Math.min(openMillis, keyCutoffMillis - longestDurationMillis)
                 : openMillis;
     }
 
+    /** Counts the record of {@code group} on this shard, and its branches and sagas on theirs. */
     private void countGroup(OpenGroup group, int sign) {
-        group.legs().forEach(leg -> coordinatedLegCounts.add(leg.payerParticipantId(), sign));
-        usedBytes.add(
-                group.participantId(), sign * ((long) LEG_BYTES * group.legs().size() + group.details().length));
-        estimateDemandBytes(group.legs(), group.details().length)
-                .forEach((shard, bytes) -> demandByShard
-                        .computeIfAbsent(shard, _ -> new UsageCounter())
-                        .add(group.participantId(), sign * bytes));
+        int participantId = group.participantId();
+        int detailBytes = group.details().length;
+        long recordBytes = (long) LEG_BYTES * group.legs().size() + detailBytes;
+        usedBytes.add(participantId, sign * recordBytes);
+        addDemand(context.getShard(), participantId, sign * recordBytes);
+        Sharding sharding = context.getSharding();
+        for (GroupLeg leg : group.legs()) {
+            coordinatedLegCounts.add(leg.payerParticipantId(), sign);
+            addDemand(
+                    sharding.getShard(leg.payer()),
+                    participantId,
+                    sign * ((long) LEG_BYTES + SAGA_BYTES + detailBytes));
+            addDemand(sharding.getShard(leg.payee()), participantId, sign * (long) LEG_BYTES);
+        }
+    }
+
+    private void addDemand(int shard, int participantId, long bytes) {
+        UsageCounter demand = demandByShard.get(shard);
+        if (demand == null) {
+            demand = new UsageCounter();
+            demandByShard.put(shard, demand);
+        }
+        demand.add(participantId, bytes);
     }
 
     public @Nullable Branch findBranch(TransferId groupId) {
         return findBranch(getGroupNumber(groupId));
     }
 
-    @Nullable
-    Branch findBranch(long groupNumber) {
+    public @Nullable Branch findBranch(long groupNumber) {
         return branchesByNumber.get(groupNumber);
     }
 
+    /** Returns the branches in the order of their group numbers. */
     public List<Branch> listBranches() {
-        return List.copyOf(branchesByNumber.values());
+        return branchesByNumber.listBranches();
     }
 
-    /** Returns the present branches by {@link #getGroupNumber}, as an immutable map. */
-    public Map<Long, Branch> getBranchesByNumber() {
-        return branchesByNumber;
+    /** Returns, in constant time, a lookup of the present branches by group id that later changes do not affect. */
+    public Function<TransferId, @Nullable Branch> captureBranches() {
+        BranchMap captured = branchesByNumber.copy();
+        return groupId -> captured.get(getGroupNumber(groupId));
     }
 
     /** Returns the branches without a known commit in which this shard's {@code account} pays or is paid. */
     public List<Branch> listUndecidedBranchesOf(long account) {
-        return undecidedBranches.listGroupNumbers(account).stream()
-                .map(branchesByNumber::get)
-                .toList();
+        return getBranches(branchIndex.listGroupNumbers(false, account));
     }
 
     public boolean hasUndecidedBranch(long[] accounts) {
-        return undecidedBranches.containsAnyAccount(accounts);
+        return branchIndex.hasUndecidedGroup(accounts);
     }
 
     public List<Branch> listCommittedBranchesOf(long[] accounts) {
-        return committedBranches.listGroupNumbers(accounts).stream()
-                .map(branchesByNumber::get)
-                .toList();
+        return getBranches(branchIndex.listGroupNumbers(true, accounts));
     }
 
     public List<Branch> listCommittedBranches() {
-        return committedGroupNumbers.stream().map(branchesByNumber::get).toList();
+        return getBranches(branchIndex.listCommittedGroupNumbers());
+    }
+
+    private List<Branch> getBranches(long[] groupNumbers) {
+        return Arrays.stream(groupNumbers)
+                .mapToObj(groupNumber -> Objects.requireNonNull(branchesByNumber.get(groupNumber)))
+                .toList();
     }
 
     public void putBranch(Branch branch) {
-        Long groupNumber = getGroupNumber(branch.getGroupId());
-        if (!branchesByNumber.containsKey(groupNumber)) {
+        long groupNumber = getGroupNumber(branch.getGroupId());
+        Branch previous = branchesByNumber.put(groupNumber, branch);
+        if (previous == null) {
             usedBytes.add(branch.participantId(), getBytes(branch));
-            undecidedBranches.addGroup(groupNumber, streamOwnAccounts(branch));
+            branchIndex.addGroup(groupNumber, listOwnAccounts(branch));
         }
-        if (branch.committed() && committedGroupNumbers.add(groupNumber)) {
-            undecidedBranches.removeGroup(groupNumber, streamOwnAccounts(branch));
-            committedBranches.addGroup(groupNumber, streamOwnAccounts(branch));
+        if (branch.committed() && (previous == null || !previous.committed())) {
+            branchIndex.commitGroup(groupNumber);
         }
-        branchesByNumber = branchesByNumber.plus(groupNumber, branch);
     }
 
     public void removeBranch(Branch branch) {
         long groupNumber = getGroupNumber(branch.getGroupId());
-        branchesByNumber = branchesByNumber.minus(groupNumber);
+        branchesByNumber.remove(groupNumber);
         usedBytes.add(branch.participantId(), -getBytes(branch));
-        AccountGroupIndex index = committedGroupNumbers.remove(groupNumber) ? committedBranches : undecidedBranches;
-        index.removeGroup(groupNumber, streamOwnAccounts(branch));
+        branchIndex.removeGroup(groupNumber);
     }
 
     private static long getBytes(Branch branch) {
         return (long) LEG_BYTES * branch.sides().size();
     }
 
-    private LongStream streamOwnAccounts(Branch branch) {
-        return branch.sides().values().stream()
-                .flatMapToLong(
-                        side -> LongStream.of(side.leg().payer(), side.leg().payee()))
-                .filter(account -> context.getSharding().getShard(account) == context.getShard());
+    private LongArrayList listOwnAccounts(Branch branch) {
+        LongArrayList accounts = new LongArrayList();
+        for (Branch.Side side : branch.sides()) {
+            addIfOwn(side.leg().payer(), accounts);
+            addIfOwn(side.leg().payee(), accounts);
+        }
+        return accounts;
+    }
+
+    private void addIfOwn(long account, LongArrayList accounts) {
+        if (context.getSharding().getShard(account) == context.getShard()) {
+            accounts.add(account);
+        }
     }
 
     public SnapshotPart takeSnapshot() {
         List<OpenGroup> groups = listGroups();
-        Collection<Branch> branches = branchesByNumber.values();
+        BranchMap capturedBranches = branchesByNumber.copy();
         boolean stored = context.getRules().hasTransferGroups();
         boolean storesDuration = context.getRules().retainsFirstLegs();
         long durationMillis = longestDurationMillis;
@@ -241,6 +266,7 @@ public final class GroupTable {
             if (stored) {
                 chunks.beginItem().writeVarLong(groups.size());
                 groups.forEach(group -> group.writeTo(chunks.beginItem()));
+                List<Branch> branches = capturedBranches.listBranches();
                 chunks.beginItem().writeVarLong(branches.size());
                 branches.forEach(branch -> branch.writeTo(chunks.beginItem()));
             }

@@ -75,7 +75,7 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
         }
         GroupMembership group = getMembership(leg);
         Branch branch = table.findBranch(group.groupId());
-        Branch.Side side = branch == null ? null : branch.sides().get(group.legIndex());
+        Branch.Side side = branch == null ? null : branch.findSide(group.legIndex());
         if (branch == null || side == null) {
             return;
         }
@@ -108,7 +108,7 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
         if (branch == null) {
             return;
         }
-        for (Branch.Side side : branch.sides().values()) {
+        for (Branch.Side side : branch.sides()) {
             if (branch.group().withLegIndex(side.leg().index()).getLegKeyHash() == legKeyHash) {
                 storeBranch(branch.withCommit().withSide(side.withCredit()));
                 return;

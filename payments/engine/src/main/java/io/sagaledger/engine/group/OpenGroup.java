@@ -9,19 +9,15 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Sharding;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.PSortedMap;
-import org.pcollections.PSortedSet;
-import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /** The coordinator's record of a group that has not ended. It is immutable, so a snapshot copies only a reference.
  *
  * @param details the encoded {@link SagaDetails} of the first leg
- * @param legStatuses by index, the latest report of each leg that has one
- * @param unopenedShards the shards that have not reported their branch yet, or since the reset of their channels
+ * @param unopenedShards the shards that have not reported their branch yet, or since the reset of their channels; never modified
  */
 public record OpenGroup(
         TransferId id,
@@ -30,8 +26,8 @@ public record OpenGroup(
         long deadlineMillis,
         byte[] details,
         List<GroupLeg> legs,
-        PSortedMap<Integer, LegStatus> legStatuses,
-        PSortedSet<Integer> unopenedShards,
+        LegStatuses legStatuses,
+        BitSet unopenedShards,
         @Nullable Outcome outcome) {
 
     /** The coordinator's decision: the commit, or an abort for {@code reason}. */
@@ -54,50 +50,36 @@ public record OpenGroup(
     }
 
     /** Returns the shards of the payers and payees of {@code legs}. */
-    public static PSortedSet<Integer> listShards(List<GroupLeg> legs, Sharding sharding) {
-        PSortedSet<Integer> shards = TreePSet.empty();
+    public static BitSet listShards(List<GroupLeg> legs, Sharding sharding) {
+        BitSet shards = new BitSet();
         for (GroupLeg leg : legs) {
-            shards = shards.plus(sharding.getShard(leg.payer())).plus(sharding.getShard(leg.payee()));
+            shards.set(sharding.getShard(leg.payer()));
+            shards.set(sharding.getShard(leg.payee()));
         }
         return shards;
     }
 
-    /** A terminal status stays, even if a forced recovery has rolled its leg back. */
     public OpenGroup withStatuses(List<LegStatus> statuses) {
-        PSortedMap<Integer, LegStatus> updated = legStatuses;
-        for (LegStatus status : statuses) {
-            if (!isLegTerminal(status.index()) || status.state().isTerminal()) {
-                updated = updated.plus(status.index(), status);
-            }
-        }
+        LegStatuses updated = legStatuses.withStatuses(statuses);
         return new OpenGroup(
                 id, participantId, startMillis, deadlineMillis, details, legs, updated, unopenedShards, outcome);
     }
 
     public OpenGroup withOpenedShard(int shard) {
-        return new OpenGroup(
-                id,
-                participantId,
-                startMillis,
-                deadlineMillis,
-                details,
-                legs,
-                legStatuses,
-                unopenedShards.minus(shard),
-                outcome);
+        return unopenedShards.get(shard) ? withFlippedShard(shard) : this;
     }
 
     public OpenGroup withUnopenedShard(int shard) {
+        return unopenedShards.get(shard) ? this : withFlippedShard(shard);
+    }
+
+    private OpenGroup withFlippedShard(int shard) {
+        // BitSet.clone() can modify its source, which a snapshot may be reading.
+        BitSet updated = new BitSet();
+        updated.or(unopenedShards);
+        updated.flip(shard);
         return new OpenGroup(
-                id,
-                participantId,
-                startMillis,
-                deadlineMillis,
-                details,
-                legs,
-                legStatuses,
-                unopenedShards.plus(shard),
-                outcome);
+                id, participantId, startMillis, deadlineMillis, details, legs, legStatuses, updated, outcome);
     }
 
     public OpenGroup withOutcome(Outcome decided) {
@@ -111,8 +93,7 @@ public record OpenGroup(
 
     /** A leg without a report counts as approving. */
     public TransferState getLegState(int index) {
-        LegStatus status = legStatuses.get(index);
-        return status == null ? TransferState.APPROVING : status.state();
+        return legStatuses.getState(index);
     }
 
     public boolean isLegTerminal(int index) {
@@ -130,7 +111,7 @@ public record OpenGroup(
     }
 
     public boolean hasAllLegIds() {
-        return legStatuses.size() == legs.size();
+        return !legStatuses.hasUnreportedLeg();
     }
 
     public Response.GroupStatus toStatus(TransferState state, Outcome shown) {
@@ -140,7 +121,7 @@ public record OpenGroup(
                 state,
                 shown.reason,
                 shown.failedLegIndex,
-                legStatuses.values().stream().map(LegStatus::id).toList());
+                legStatuses.listStatuses().stream().map(LegStatus::id).toList());
     }
 
     void writeTo(ByteWriter writer) {
@@ -150,22 +131,23 @@ public record OpenGroup(
         writer.writeVarLong(deadlineMillis);
         writer.writeBytes(details);
         writer.writeList(legs, GroupLeg::writeTo);
-        writer.writeList(unopenedShards, (shard, target) -> target.writeVarLong(shard));
+        writer.writeList(unopenedShards.stream().boxed().toList(), (shard, target) -> target.writeVarLong(shard));
         writer.writeNullable(outcome, Outcome::writeTo);
-        writer.writeList(legStatuses.values(), LegStatus::writeTo);
+        writer.writeList(legStatuses.listStatuses(), LegStatus::writeTo);
     }
 
     static OpenGroup readFrom(ByteReader reader) {
+        TransferId id = TransferId.readFrom(reader);
+        int participantId = reader.readVarInt();
+        long startMillis = reader.readVarLong();
+        long deadlineMillis = reader.readVarLong();
+        byte[] details = reader.readBytes();
+        List<GroupLeg> legs = reader.readList(GroupLeg::readFrom);
+        BitSet unopenedShards = new BitSet();
+        reader.readList(ByteReader::readVarInt).forEach(unopenedShards::set);
+        Outcome outcome = reader.readNullable(Outcome::readFrom);
+        LegStatuses statuses = new LegStatuses(legs.size()).withStatuses(reader.readList(LegStatus::readFrom));
         return new OpenGroup(
-                        TransferId.readFrom(reader),
-                        reader.readVarInt(),
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readBytes(),
-                        reader.readList(GroupLeg::readFrom),
-                        TreePMap.empty(),
-                        TreePSet.from(reader.readList(ByteReader::readVarInt)),
-                        reader.readNullable(Outcome::readFrom))
-                .withStatuses(reader.readList(LegStatus::readFrom));
+                id, participantId, startMillis, deadlineMillis, details, legs, statuses, unopenedShards, outcome);
     }
 }

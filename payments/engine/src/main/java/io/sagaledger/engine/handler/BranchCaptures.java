@@ -8,16 +8,18 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Captures the movements that committed groups have yet to apply at a cut. Groups that wait for a decision cost a read nothing. */
 public record BranchCaptures(MachineState state) {
@@ -37,11 +39,11 @@ public record BranchCaptures(MachineState state) {
 
     /** The result selects, by the commits that other shards know, the branches that are undecided here now. */
     public UnaryOperator<MachineResponse> captureUndecidedBranches(GetAccounts query) {
-        Map<Long, Branch> branchesByNumber = state.groups.getBranchesByNumber();
+        Function<TransferId, @Nullable Branch> branchLookup = state.groups.captureBranches();
         return summary -> {
             List<Branch> branches = ((Response.CommittedGroups) summary)
                     .groupIds().stream()
-                            .map(groupId -> branchesByNumber.get(state.groups.getGroupNumber(groupId)))
+                            .map(branchLookup)
                             .filter(branch -> branch != null && !branch.committed())
                             .toList();
             return new Response.WithBranches(
@@ -71,7 +73,7 @@ public record BranchCaptures(MachineState state) {
     }
 
     private BranchCapture captureBranch(Branch branch, LongPredicate accountFilter) {
-        List<BranchCapture.Movement> movements = branch.sides().values().stream()
+        List<BranchCapture.Movement> movements = branch.sides().stream()
                 .flatMap(BranchCaptures::streamUnappliedMovements)
                 .filter(movement -> accountFilter.test(movement.account()))
                 .toList();
@@ -82,7 +84,7 @@ public record BranchCaptures(MachineState state) {
         return group.legs().stream()
                 .filter(leg -> !group.isLegTerminal(leg.index()))
                 .flatMap(leg -> streamUnappliedMovements(
-                        new Branch.Side(leg, group.legStatuses().get(leg.index()), true)))
+                        new Branch.Side(leg, group.legStatuses().findStatus(leg.index()), true)))
                 .collect(Collectors.groupingBy(
                         movement -> state.context.getSharding().getShard(movement.account())))
                 .entrySet()

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.engine.group.Branch;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
@@ -145,19 +146,21 @@ final class GroupBranches {
 
     /** Returns why this shard cannot store {@code legs} and start those that it pays, or null. */
     Response.@Nullable Problem checkCapacity(Principal principal, int participantId, List<GroupLeg> legs) {
-        List<GroupLeg> paidLegs =
-                legs.stream().filter(leg -> isOwnAccount(leg.payer())).toList();
-        Response.Problem problem = state.capacity.checkLegs(principal, participantId, paidLegs.size());
-        if (problem != null) {
-            return problem;
+        int paidLegCount = 0;
+        IntArrayList payerParticipantIds = new IntArrayList();
+        for (GroupLeg leg : legs) {
+            if (isOwnAccount(leg.payer())) {
+                paidLegCount++;
+                if (!payerParticipantIds.contains(leg.payerParticipantId())) {
+                    payerParticipantIds.add(leg.payerParticipantId());
+                }
+            }
         }
-        return paidLegs.stream()
-                .map(GroupLeg::payerParticipantId)
-                .distinct()
-                .map(payerParticipantId -> starter.checkCapacity(principal, payerParticipantId))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        Response.Problem problem = state.capacity.checkLegs(principal, participantId, paidLegCount);
+        for (int index = 0; problem == null && index < payerParticipantIds.size(); index++) {
+            problem = starter.checkCapacity(principal, payerParticipantIds.get(index));
+        }
+        return problem;
     }
 
     private boolean isOwnAccount(long account) {
@@ -226,7 +229,7 @@ final class GroupBranches {
     /** A leg that has voted cannot end by itself, so this asks its coordinator, which may have committed already. */
     void abortVotedLegs(long payer, Reason reason) {
         for (Branch branch : state.groups.listUndecidedBranchesOf(payer)) {
-            branch.sides().values().stream()
+            branch.sides().stream()
                     .filter(side -> side.leg().payer() == payer && side.isDebitPending())
                     .limit(1)
                     .forEach(side -> state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
@@ -236,7 +239,7 @@ final class GroupBranches {
 
     /** Precedes the report of {@code branch}, whose votes could commit its group. */
     private void repeatAbortRequests(Branch branch) {
-        for (Branch.Side side : branch.sides().values()) {
+        for (Branch.Side side : branch.sides()) {
             Account payer =
                     side.isDebitPending() ? state.ledger.getAccount(side.leg().payer()) : null;
             if (payer != null && payer.isLockedByOperator()) {

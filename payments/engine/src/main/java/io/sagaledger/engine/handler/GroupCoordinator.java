@@ -1,6 +1,8 @@
 package io.sagaledger.engine.handler;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.group.LegStatuses;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
@@ -20,11 +22,11 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Effect;
-import io.sagaledger.replica.machine.Sharding;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 
 /**
  * Decides the groups whose first payer is on this shard. It commits a group once every branch is open and every leg has voted, and ends
@@ -54,7 +56,7 @@ final class GroupCoordinator {
                 context.getTimeMillis() + request.timeoutMillis(),
                 new SagaDetails(key, request.reference(), null, attributes).encode(),
                 request.legs(),
-                TreePMap.empty(),
+                new LegStatuses(request.legs().size()),
                 OpenGroup.listShards(request.legs(), context.getSharding()),
                 null);
         group = SurvivingLegs.adoptLegs(group, state.losses, context.getRules());
@@ -66,22 +68,49 @@ final class GroupCoordinator {
     void openRemoteBranches(TransferId id) {
         OpenGroup group = state.groups.findGroup(id);
         if (group != null) {
-            group.unopenedShards().forEach(shard -> openBranch(group, shard));
+            BitSet shards = group.unopenedShards();
+            IntObjectHashMap<List<GroupLeg>> legsByShard = listOpenLegsByShard(group);
+            for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+                openBranch(group, shard, describeBranch(group, legsByShard.getOrDefault(shard, List.of())));
+            }
         }
     }
 
-    private void openBranch(OpenGroup group, int shard) {
-        GroupMessage.OpenBranch request = describeBranch(group, shard);
+    /** Returns the legs that have not ended, by the shards of their payers and payees. */
+    private IntObjectHashMap<List<GroupLeg>> listOpenLegsByShard(OpenGroup group) {
+        IntObjectHashMap<List<GroupLeg>> legsByShard = new IntObjectHashMap<>();
+        for (GroupLeg leg : group.legs()) {
+            if (!group.isLegTerminal(leg.index())) {
+                int payerShard = context.getSharding().getShard(leg.payer());
+                int payeeShard = context.getSharding().getShard(leg.payee());
+                addLeg(leg, payerShard, legsByShard);
+                if (payeeShard != payerShard) {
+                    addLeg(leg, payeeShard, legsByShard);
+                }
+            }
+        }
+        return legsByShard;
+    }
+
+    private static void addLeg(GroupLeg leg, int shard, IntObjectHashMap<List<GroupLeg>> legsByShard) {
+        List<GroupLeg> legs = legsByShard.get(shard);
+        if (legs == null) {
+            legs = new ArrayList<>();
+            legsByShard.put(shard, legs);
+        }
+        legs.add(leg);
+    }
+
+    private void openBranch(OpenGroup group, int shard, GroupMessage.OpenBranch request) {
         boolean reportsCommit = group.isCommitted() && context.getRules().paysRestrictedCommittedLegs();
         state.groupOutbox.sendMessage(shard, reportsCommit ? new GroupMessage.OpenCommittedBranch(request) : request);
     }
 
     GroupMessage.OpenBranch describeBranch(OpenGroup group, int shard) {
-        Sharding sharding = context.getSharding();
-        List<GroupLeg> legs = group.legs().stream()
-                .filter(leg -> sharding.getShard(leg.payer()) == shard || sharding.getShard(leg.payee()) == shard)
-                .filter(leg -> !group.isLegTerminal(leg.index()))
-                .toList();
+        return describeBranch(group, listOpenLegsByShard(group).getOrDefault(shard, List.of()));
+    }
+
+    private GroupMessage.OpenBranch describeBranch(OpenGroup group, List<GroupLeg> legs) {
         // The branch of a committed group is opened again only if it was lost, and its legs then need a new timeout.
         long deadlineMillis =
                 group.deadlineMillis() + (group.isCommitted() ? context.getTimeMillis() - group.startMillis() : 0);
@@ -124,7 +153,7 @@ final class GroupCoordinator {
     }
 
     private void endGroupIfComplete(OpenGroup group) {
-        if (group.outcome() != null && group.findLegIndex(legState -> !legState.isTerminal()) == NO_LEG) {
+        if (group.outcome() != null && !group.legStatuses().hasOpenLeg()) {
             endGroup(group, group.outcome());
         }
     }
@@ -134,18 +163,18 @@ final class GroupCoordinator {
     }
 
     private OpenGroup.@Nullable Outcome findOutcome(OpenGroup previous, OpenGroup group, List<LegStatus> reportedLegs) {
-        int approvingIndex = group.findLegIndex(legState -> legState == TransferState.APPROVING);
         for (LegStatus leg : reportedLegs) {
             if (leg.reason() == Reason.EXPIRED && context.getRules().namesFirstUnreadyLeg()) {
                 return new OpenGroup.Outcome(Reason.EXPIRED, findFirstUnreadyLeg(previous, group, leg.index()));
             }
             if (leg.reason() != null) {
+                int approvingIndex = group.findLegIndex(legState -> legState == TransferState.APPROVING);
                 // The first leg also expires while it waits for a slower one.
                 boolean waited = leg.reason() == Reason.EXPIRED && leg.index() == 0 && approvingIndex != NO_LEG;
                 return new OpenGroup.Outcome(leg.reason(), waited ? approvingIndex : leg.index());
             }
         }
-        if (approvingIndex != NO_LEG || !group.unopenedShards().isEmpty()) {
+        if (group.legStatuses().hasApprovingLeg() || !group.unopenedShards().isEmpty()) {
             return null;
         }
         return context.getTimeMillis() < group.deadlineMillis()
@@ -193,11 +222,14 @@ final class GroupCoordinator {
         OpenGroup group = undecided.withOutcome(outcome);
         state.groups.putGroup(group);
         var decision = new GroupMessage.Decision(group.id(), outcome.getLegReason());
-        group.legs().stream()
-                .filter(leg -> !group.isLegTerminal(leg.index()))
-                .mapToInt(leg -> context.getSharding().getShard(leg.payer()))
-                .distinct()
-                .forEach(shard -> state.groupOutbox.sendMessage(shard, decision));
+        BitSet notifiedShards = new BitSet();
+        for (GroupLeg leg : group.legs()) {
+            int shard = context.getSharding().getShard(leg.payer());
+            if (!notifiedShards.get(shard) && !group.isLegTerminal(leg.index())) {
+                notifiedShards.set(shard);
+                state.groupOutbox.sendMessage(shard, decision);
+            }
+        }
         return group;
     }
 
@@ -216,8 +248,11 @@ final class GroupCoordinator {
         history.appendGroup(new GroupRecord(status, group.isCommitted(), context.getTimeMillis()));
         state.groups.removeGroup(group);
         state.groups.recordDuration(group, state.getKeyCutoffMillis());
-        OpenGroup.listShards(group.legs(), context.getSharding())
-                .forEach(shard -> state.groupOutbox.sendMessage(shard, new GroupMessage.CloseBranch(group.id())));
+        var close = new GroupMessage.CloseBranch(group.id());
+        BitSet shards = OpenGroup.listShards(group.legs(), context.getSharding());
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            state.groupOutbox.sendMessage(shard, close);
+        }
         notifyWaiters(status);
     }
 
@@ -228,14 +263,14 @@ final class GroupCoordinator {
     /** Sends again what the open groups have sent to {@code peerShard}, after its channels were reset. */
     void repeatMessages(int peerShard) {
         for (OpenGroup stored : state.groups.listGroups()) {
-            if (OpenGroup.listShards(stored.legs(), context.getSharding()).contains(peerShard)) {
+            if (OpenGroup.listShards(stored.legs(), context.getSharding()).get(peerShard)) {
                 OpenGroup group = SurvivingLegs.adoptLegs(stored, state.losses, context.getRules());
                 if (group.outcome() == null && context.getRules().defersAborts()) {
                     // A lost entry can have aborted the legs whose votes the group has.
                     group = group.withUnopenedShard(peerShard);
                 }
                 state.groups.putGroup(group);
-                openBranch(group, peerShard);
+                openBranch(group, peerShard, describeBranch(group, peerShard));
                 if (state.awaitedPeers.containsQuery(group.id(), peerShard)) {
                     new DeferredAborts(state).sendQuery(group, peerShard);
                 }

@@ -75,7 +75,7 @@ public record SuspensionBarrier(MachineState state) {
 
     /** Returns whether {@code branch} has yet to move the money of a suspended participant. A committed group ignores the request. */
     private boolean tryAbortGroup(Branch branch, IntPredicate isSuspended) {
-        for (Branch.Side side : branch.sides().values()) {
+        for (Branch.Side side : branch.sides()) {
             boolean debits =
                     side.isDebitPending() && isSuspended.test(side.leg().payerParticipantId());
             Account payee =
@@ -94,7 +94,7 @@ public record SuspensionBarrier(MachineState state) {
     /** Sends the withheld confirmation once the last awaited branch is closed. */
     void confirmEndedGroups() {
         NavigableSet<Long> groupNumbers = state.suspendedGroupNumbers;
-        while (!groupNumbers.isEmpty() && !state.groups.getBranchesByNumber().containsKey(groupNumbers.first())) {
+        while (!groupNumbers.isEmpty() && state.groups.findBranch(groupNumbers.first()) == null) {
             groupNumbers.removeFirst();
             sendWithheldConfirmation();
         }

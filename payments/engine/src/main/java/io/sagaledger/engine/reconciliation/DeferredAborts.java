@@ -105,7 +105,7 @@ public record DeferredAborts(MachineState state) {
         boolean mayBeRetry =
                 state.losses.getTotals().gaps().stream().anyMatch(gap -> gap.endMillis() <= group.startMillis());
         List<TransferState> legStates = Stream.concat(
-                        group.legStatuses().values().stream(),
+                        group.legStatuses().listStatuses().stream(),
                         branch == null ? Stream.empty() : branch.listStatuses().stream())
                 .filter(status -> !mayBeRetry || !status.isAdopted())
                 .map(LegStatus::state)

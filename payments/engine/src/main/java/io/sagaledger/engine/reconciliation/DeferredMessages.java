@@ -29,8 +29,7 @@ public record DeferredMessages(MachineState state) {
         Branch branch = state.groups.findBranch(message.groupId());
         if (branch != null) {
             return message instanceof GroupMessage.ReconciliationQuery
-                    && branch.sides().values().stream()
-                            .anyMatch(side -> side.isDebitPending() && awaitsPayeeShard(side.leg()));
+                    && branch.sides().stream().anyMatch(side -> side.isDebitPending() && awaitsPayeeShard(side.leg()));
         }
         return state.awaitedPeers.containsMessages(message.groupId())
                 || (message instanceof GroupMessage.OpenBranch request

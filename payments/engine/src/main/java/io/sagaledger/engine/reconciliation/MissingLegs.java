@@ -28,7 +28,7 @@ public record MissingLegs(MachineState state) {
     /** Returns the completed legs of the open groups. A shard that has lost one does not start it again. */
     List<MissingLegWindow.Leg> listCompletedLegs() {
         return state.groups.listGroups().stream()
-                .flatMap(group -> group.legStatuses().values().stream()
+                .flatMap(group -> group.legStatuses().listStatuses().stream()
                         .filter(leg -> leg.state() == TransferState.COMPLETED)
                         .map(leg -> new MissingLegWindow.Leg(group.id(), leg.id())))
                 .toList();

@@ -43,7 +43,7 @@ public final class SurvivingLegs {
             losses.listByKeyHash(membership.withLegIndex(leg.index()).getLegKeyHash()).stream()
                     .filter(loss ->
                             loss.state() == Loss.State.SURVIVING_LEG && loss.stateValue() == membership.legsHash())
-                    .filter(_ -> !group.legStatuses().containsKey(leg.index()))
+                    .filter(_ -> group.legStatuses().findStatus(leg.index()) == null)
                     .min(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
                     .ifPresent(loss -> {
                         losses.putLoss(loss.withState(Loss.State.RETRIED, 0));

@@ -115,8 +115,7 @@ record UnreconciledSagas(MachineState state, long generation) {
         OpenGroup group = groupId.shard() == state.context.getShard() ? state.groups.findGroup(groupId) : null;
         return group == null
                 ? IntStream.of(groupId.shard(), getShard(leg.getPayee()))
-                : OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
-                        .mapToInt(Integer::intValue);
+                : OpenGroup.listShards(group.legs(), state.context.getSharding()).stream();
     }
 
     private int getShard(long account) {
