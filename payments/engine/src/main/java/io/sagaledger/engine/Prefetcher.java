@@ -1,7 +1,5 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.engine.message.GroupMessage;
-import io.sagaledger.engine.group.GroupPrefetcher;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.engine.message.Credit;
@@ -22,7 +20,6 @@ final class Prefetcher {
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
 
-    private final GroupPrefetcher groups;
     private final IntArrayList sagaSlots = new IntArrayList();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -30,7 +27,6 @@ final class Prefetcher {
 
     Prefetcher(MachineState state) {
         this.state = state;
-        groups = new GroupPrefetcher(state.groups);
     }
 
     void prefetchCommands(List<? extends MachineRequest> requests, List<? extends MachineMessage> messages) {
@@ -44,7 +40,7 @@ final class Prefetcher {
         for (MachineMessage message : messages) {
             collectMessage(message);
         }
-        sink = readRows() + groups.readCollected();
+        sink = readRows();
     }
 
     private void collectRequest(MachineRequest request) {
@@ -61,13 +57,8 @@ final class Prefetcher {
             accountIds.add(credit.getPayee());
         } else if (message instanceof StepRequest request) {
             accountIds.add(request.getPayee());
-            if (request.getGroupNumber() != 0) {
-                groups.collectCredit(request.getGroupNumber());
-            }
         } else if (message instanceof StepReply reply) {
             sagaSlots.add(reply.getSlot());
-        } else if (message instanceof GroupMessage groupMessage) {
-            groups.collectMessage(groupMessage);
         }
     }
 

@@ -12,9 +12,6 @@ public record GroupMembership(TransferId groupId, int legIndex, long legsHash) {
     /** Is odd, so the legs of a group have different hashes. */
     private static final long KEY_HASH_STRIDE = 0x9E3779B97F4A7C15L;
 
-    /** The multiplicative inverse of {@link #KEY_HASH_STRIDE} modulo 2^64. */
-    private static final long INVERSE_STRIDE = 0xF1DE83E19937733DL;
-
     public GroupMembership withLegIndex(int newLegIndex) {
         return new GroupMembership(groupId, newLegIndex, legsHash);
     }
@@ -22,11 +19,6 @@ public record GroupMembership(TransferId groupId, int legIndex, long legsHash) {
     /** Returns the key hash in the leg's id. The first leg has that of the group's key, and a retry derives the same hashes. */
     public long getLegKeyHash() {
         return groupId.keyHash() + legIndex * KEY_HASH_STRIDE;
-    }
-
-    /** Inverts {@link #getLegKeyHash}. For a {@code legKeyHash} of no leg, the result is outside the range of the group's indexes. */
-    public long getLegIndex(long legKeyHash) {
-        return (legKeyHash - groupId.keyHash()) * INVERSE_STRIDE;
     }
 
     public void writeTo(ByteWriter writer) {

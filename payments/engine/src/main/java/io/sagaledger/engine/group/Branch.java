@@ -1,6 +1,5 @@
 package io.sagaledger.engine.group;
 
-import java.util.Objects;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.history.TransferRecord;
@@ -22,11 +21,6 @@ public final class Branch {
     private final int participantId;
     private final boolean committed;
     private final Side[] sides;
-
-    /** The bit masks of the sides' leg indexes, below 64 and from 64. They locate a side without a read of the others. */
-    private final long lowLegMask;
-
-    private final long highLegMask;
 
     /** The number of sides with an unapplied movement. */
     private final int pendingSideCount;
@@ -79,30 +73,9 @@ public final class Branch {
         }
     }
 
-    private Branch(GroupMembership group, int participantId, boolean committed, List<Side> sides) {
+    private Branch(GroupMembership group, int participantId, boolean committed, Side[] sides, int pendingSideCount) {
         this.group = group;
         this.participantId = participantId;
-        this.committed = committed;
-        this.sides = sides.toArray(new Side[0]);
-        long lowMask = 0;
-        long highMask = 0;
-        int pendingCount = 0;
-        for (Side side : this.sides) {
-            int legIndex = Objects.checkIndex(side.leg.index(), 2 * Long.SIZE);
-            lowMask |= legIndex < Long.SIZE ? 1L << legIndex : 0;
-            highMask |= legIndex < Long.SIZE ? 0 : 1L << (legIndex - Long.SIZE);
-            pendingCount += side.countPending();
-        }
-        lowLegMask = lowMask;
-        highLegMask = highMask;
-        pendingSideCount = pendingCount;
-    }
-
-    private Branch(Branch source, boolean committed, Side[] sides, int pendingSideCount) {
-        group = source.group;
-        participantId = source.participantId;
-        lowLegMask = source.lowLegMask;
-        highLegMask = source.highLegMask;
         this.committed = committed;
         this.sides = sides;
         this.pendingSideCount = pendingSideCount;
@@ -110,7 +83,11 @@ public final class Branch {
 
     /** {@code sides} must be in the order of their legs. */
     public static Branch create(GroupMembership group, int participantId, boolean committed, List<Side> sides) {
-        return new Branch(group, participantId, committed, sides);
+        int pendingSideCount = 0;
+        for (Side side : sides) {
+            pendingSideCount += side.countPending();
+        }
+        return new Branch(group, participantId, committed, sides.toArray(new Side[0]), pendingSideCount);
     }
 
     public GroupMembership group() {
@@ -132,21 +109,18 @@ public final class Branch {
     }
 
     @Nullable
-    Side findSide(long legIndex) {
-        return hasLeg(legIndex) ? sides[getPosition((int) legIndex)] : null;
+    Side findSide(int legIndex) {
+        int position = findPosition(legIndex);
+        return position < 0 ? null : sides[position];
     }
 
-    private boolean hasLeg(long legIndex) {
-        long mask = legIndex < Long.SIZE ? lowLegMask : highLegMask;
-        return legIndex >= 0 && legIndex < 2 * Long.SIZE && (mask & (1L << (legIndex % Long.SIZE))) != 0;
-    }
-
-    /** Returns the number of sides whose leg index is below {@code legIndex}. */
-    private int getPosition(int legIndex) {
-        long lowerBits = (1L << (legIndex % Long.SIZE)) - 1;
-        return legIndex < Long.SIZE
-                ? Long.bitCount(lowLegMask & lowerBits)
-                : Long.bitCount(lowLegMask) + Long.bitCount(highLegMask & lowerBits);
+    /** Returns the position in {@link #sides} of the leg with {@code legIndex}, or -1. It is at most {@code legIndex}. */
+    private int findPosition(int legIndex) {
+        int position = Math.min(legIndex, sides.length - 1);
+        while (position >= 0 && sides[position].leg.index() != legIndex) {
+            position--;
+        }
+        return position;
     }
 
     public TransferId getGroupId() {
@@ -154,16 +128,16 @@ public final class Branch {
     }
 
     public Branch withCommit() {
-        return committed ? this : new Branch(this, true, sides, pendingSideCount);
+        return committed ? this : new Branch(group, participantId, true, sides, pendingSideCount);
     }
 
     /** Replaces the side that has the leg of {@code side}. */
     Branch withSide(Side side) {
-        int position = getPosition(side.leg.index());
+        int position = findPosition(side.leg.index());
         Side[] updated = sides.clone();
         updated[position] = side;
         int pendingDelta = side.countPending() - sides[position].countPending();
-        return new Branch(this, committed, updated, pendingSideCount + pendingDelta);
+        return new Branch(group, participantId, committed, updated, pendingSideCount + pendingDelta);
     }
 
     /** Returns whether a leg that {@code payer} pays still depends on the coordinator's decision. */

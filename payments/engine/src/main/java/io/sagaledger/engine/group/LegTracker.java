@@ -105,9 +105,14 @@ public record LegTracker(MachineContext context, GroupTable table, GroupOutbox o
     /** Runs on the payee's shard. Only a forced recovery can have removed the branch. */
     public void recordCredit(long groupNumber, long legKeyHash) {
         Branch branch = table.findBranch(groupNumber);
-        Branch.Side side = branch == null ? null : branch.findSide(branch.group().getLegIndex(legKeyHash));
-        if (branch != null && side != null) {
-            storeBranch(branch.withCommit().withSide(side.withCredit()));
+        if (branch == null) {
+            return;
+        }
+        for (Branch.Side side : branch.sides()) {
+            if (branch.group().withLegIndex(side.leg().index()).getLegKeyHash() == legKeyHash) {
+                storeBranch(branch.withCommit().withSide(side.withCredit()));
+                return;
+            }
         }
     }
 
