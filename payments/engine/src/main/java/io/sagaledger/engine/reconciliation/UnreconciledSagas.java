@@ -38,7 +38,7 @@ record UnreconciledSagas(MachineState state, long generation) {
             case RetryLeg retry -> isUnreconciled.test(getShard(retry.leg().payee()));
             case CreateTransferGroup group ->
                 OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
-                        .anyMatch(isUnreconciled::test);
+                        .anyMatch(isUnreconciled);
             case SubmitVerdict _, AcceptHold _, RejectHold _, VoidHold _ ->
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update

@@ -6,7 +6,6 @@ import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.TransferId;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,7 @@ final class BranchMapTest {
         var random = new SplittableRandom(1);
         var branches = new BranchMap();
         var expected = new TreeMap<Long, Branch>();
-        Map<BranchMap, List<Branch>> expectedByCopy = new IdentityHashMap<>();
+        IdentityHashMap<BranchMap, List<Branch>> expectedByCopy = new IdentityHashMap<>();
         for (int step = 0; step < 20_000; step++) {
             long groupNumber = 1 + random.nextLong(500);
             if (random.nextBoolean()) {
