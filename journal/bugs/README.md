@@ -185,6 +185,9 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F350: A repeated forced recovery reports too late a time for the lost controls](F350-repeated-recovery-reports-a-late-loss-start.md)
 - [F351: A node halts when its WAL deletes a file](F351-wal-reopens-deleted-file.md)
 - [F380: A consumer with the nodes of one site did not notice that its node hung](F380-consumer-of-one-site-ignores-hung-node.md)
+- [F490: The read of a refunded transfer waited for unrelated credits](F490-refunded-amount-waits-for-unrelated-credits.md)
+- [F491: A group waited for the earlier credits of its payers](F491-group-waits-for-credits-of-its-payers.md)
+- [F492: A 409 waits for all credits of its shard](F492-conflict-waits-for-all-credits.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -339,6 +339,9 @@ public sealed interface Response extends MachineResponse, View {
     /** The transfer that a refund names. Its credit exists unless the payee's shard has a newer generation than {@code payeeGeneration}. */
     record RefundOriginal(Transfer transfer, long payeeGeneration) implements Response {}
 
+    /** The fields of an account that never change. */
+    record AccountProfile(String currency, int participantId) implements Response {}
+
     /** The deposit, or withdrawal if {@code missingAmount} is negative, that books a loss to {@code account}. */
     record LossBooking(long account, String key, long missingAmount) implements Response {}
 

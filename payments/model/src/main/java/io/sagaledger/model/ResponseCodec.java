@@ -30,6 +30,7 @@ public final class ResponseCodec {
     private static final int REFUND_CANDIDATE = 60;
     private static final int AUDIT_RECORDS = 40;
     private static final int ATTESTATION = 51;
+    private static final int ACCOUNT_PROFILE = 53;
     private static final int POSITIONS = 80;
     private static final int ACCOUNT_PAGE = 81;
     private static final int GROUP_STATUS = 55;
@@ -79,6 +80,7 @@ public final class ResponseCodec {
             case Response.HoldPage _ -> HOLD_PAGE;
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
+            case Response.AccountProfile _ -> ACCOUNT_PROFILE;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.Attestation _ -> ATTESTATION;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
@@ -201,6 +203,10 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.count());
                 writer.writeVarLong(value.nextSlot());
             }
+            case Response.AccountProfile value -> {
+                writer.writeString(value.currency());
+                writer.writeVarLong(value.participantId());
+            }
             case Response.RefundTotal value -> value.writeFields(writer);
             case Response.AccruedFees value -> {
                 writer.writeString(value.currency());
@@ -304,6 +310,7 @@ public final class ResponseCodec {
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
             case ATTESTATION -> Response.Attestation.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
+            case ACCOUNT_PROFILE -> new Response.AccountProfile(reader.readString(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
             default -> throw new MalformedDataException("typeCode=%d is not a known response".formatted(typeCode));

@@ -3,6 +3,7 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
@@ -14,6 +15,7 @@ import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
@@ -22,13 +24,17 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
@@ -39,6 +45,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The payer's shard is on the first node of each site, and the payee's on the second. Site 1 owns the former, and site 5 the latter. */
 class DisclosureScenarioTest {
@@ -120,6 +128,44 @@ class DisclosureScenarioTest {
 
         assertThat(operations).allMatch(Operation::hasResult);
         assertThat(stalled.isDone()).isFalse();
+    }
+
+    @Test
+    void answersTheRefundedAmountOfAnAccountWithAnUncommittedCredit() {
+        long customer = scenario.createAccount(1);
+        Response.Transfer original = scenario.executeTransfer("s1n1", scenario.createTransfer(customer, payer, 10));
+        var read =
+                (Response.RefundOriginal) scenario.executeRequest("s1n1", new GetRefundOriginal(original.id(), true));
+        var total = (Response.RefundTotal)
+                scenario.executeRequest("s1n1", GetRefundTotal.of(original, read.payeeGeneration()));
+        long endMillis = original.steps().getLast().timeMillis();
+        scenario.executeRequest(
+                "s1n1",
+                new CreateRefund(payer, "refund", customer, 3, original.id(), 10, endMillis, total, null, 25_000));
+
+        Operation amountRead = submitBehindStalledCredit(new GetRefundedAmount(payer, original.id(), endMillis, true));
+
+        assertThat(amountRead.hasResult()).isTrue();
+        assertThat(((Response.RefundTotal) amountRead.getResponse()).amount()).isEqualTo(3);
+    }
+
+    @Test
+    void answersTheProfileOfAnAccountWithAnUncommittedCredit() {
+        Operation profileRead = submitBehindStalledCredit(new GetAccountProfile(payer, false));
+
+        assertThat(profileRead.hasResult()).isTrue();
+        assertThat(profileRead.getResponse()).isInstanceOf(Response.AccountProfile.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F492", withExceptions = MultipleFailuresError.class)
+    void answersAConflictOfAnotherPayer() {
+        CreateTransfer hold = scenario.createHold(scenario.createAccount(0), scenario.createAccount(1), 7, 25_000);
+        TransferId id = scenario.executeTransfer("s1n1", hold).id();
+
+        Operation decision = submitBehindStalledCredit(new VoidHold(id));
+
+        assertAll(() -> assertThat(decision.isDone()).isTrue());
     }
 
     @Test
@@ -320,6 +366,18 @@ class DisclosureScenarioTest {
                     .containsValue(
                             new Response.Audit.Totals(2 * Scenario.OPENING_BALANCE, 2 * Scenario.OPENING_BALANCE, 0));
         }
+    }
+
+    /** Gives {@code request} 1 s while a credit of {@code payer} cannot commit. */
+    private Operation submitBehindStalledCredit(Request request) {
+        CreateTransfer transfer = createTransfer(payee);
+        stopPayeeShard();
+        Operation stalled = scenario.submitRequest("s1n1", transfer);
+        scenario.runFor(500 * MILLISECOND);
+        Operation operation = scenario.submitRequest("s2n1", request);
+        scenario.runFor(SECOND);
+        assertThat(stalled.isDone()).isFalse();
+        return operation;
     }
 
     private CreateTransfer createTransfer(long transferPayee) {

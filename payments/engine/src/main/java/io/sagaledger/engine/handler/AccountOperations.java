@@ -25,6 +25,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.ShardListCall;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -56,6 +57,11 @@ final class AccountOperations {
         ApplyResult.ReadyRow result = state.context.getRowResult();
         AccountResponseRow.setAccount(result.response(), state.describeAccount(ledger.getAccount(request.account())));
         return result;
+    }
+
+    ApplyResult getAccountProfile(Caller caller, GetAccountProfile request) {
+        Account account = ledger.getAccount(request.account());
+        return new ApplyResult.Ready(new Response.AccountProfile(account.getCurrency(), account.getParticipantId()));
     }
 
     ApplyResult listAccounts(Caller caller, ListAccounts request) {

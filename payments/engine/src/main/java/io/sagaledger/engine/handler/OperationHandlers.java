@@ -17,6 +17,7 @@ import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
@@ -134,6 +135,7 @@ public final class OperationHandlers {
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);
         addHandler(GetAccount.SPEC, accounts::getAccount);
+        addHandler(GetAccountProfile.SPEC, accounts::getAccountProfile);
         addHandler(ListAccounts.SPEC, accounts::listAccounts);
         addHandler(ListEntries.SPEC, accounts::listEntries);
         addHandler(GetTransferTerms.SPEC, historyQueries::getTransferTerms);

@@ -14,7 +14,6 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferView;
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.replica.machine.DisclosureRules;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.ImpliedMessages;
@@ -48,9 +47,8 @@ enum SettlementDisclosure implements DisclosureRules {
             case Response.Transfer transfer -> addTransfer(transfer, credits);
             case Response.RefundCandidate candidate -> addTransfer(candidate.transfer(), credits);
             case Response.RefundOriginal original -> addTransfer(original.transfer(), credits);
-            // The total for a new refund includes the refunds in flight, so no settlement changes it.
-            case Response.RefundTotal _ when read instanceof GetRefundTotal -> {}
-            case Response.RefundTotal total -> credits.addEntity(total.payer(), ANY_TIME);
+            // A refund has no attestation, so it settles only after its credit has committed.
+            case Response.RefundTotal _ -> {}
             case Response.Account account -> credits.addEntity(account.id(), ANY_TIME);
             case Response.Accounts part -> addAccounts(part.accounts(), credits);
             case Response.AccountPage page -> addAccounts(page.accounts(), credits);
@@ -64,6 +62,7 @@ enum SettlementDisclosure implements DisclosureRules {
             // Only a conflict with the state of a transfer tells how that has ended.
             case Response.Problem problem when problem.code() != ErrorCode.INVALID_STATE -> {}
             case Response.Attestation _,
+                    Response.AccountProfile _,
                     Response.FoundTerms _,
                     Response.KeyMatchPage _,
                     Response.GroupStatus _,

@@ -5,6 +5,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.GetUsage;
@@ -109,6 +110,7 @@ public final class Operations {
             PutFee.SPEC,
             PutProperty.SPEC,
             GetAccount.SPEC,
+            GetAccountProfile.SPEC,
             ListEntries.SPEC,
             GetTransferTerms.SPEC,
             ExportHistory.SPEC,

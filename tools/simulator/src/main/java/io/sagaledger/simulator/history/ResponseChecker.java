@@ -80,6 +80,7 @@ final class ResponseChecker {
                     Response.LossBooking _,
                     Response.RefundOriginal _,
                     Response.RefundTotal _,
+                    Response.AccountProfile _,
                     Response.SiteStatus _ -> {}
         }
     }

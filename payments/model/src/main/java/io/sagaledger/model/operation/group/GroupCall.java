@@ -11,7 +11,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.TransferReadCall;
 import java.util.ArrayList;
@@ -58,11 +58,11 @@ public final class GroupCall {
             Function<List<GroupLeg>, CreateTransferGroup> requestFactory,
             boolean waitForOutcome) {
         List<Long> payers = legs.stream().map(RequestedLeg::payer).distinct().toList();
-        readInParallel(payers, GetAccount::new, Response.Account.class::isInstance, responsesByPayer -> {
+        readInParallel(payers, GetAccountProfile::new, Response.AccountProfile.class::isInstance, responsesByPayer -> {
             List<GroupLeg> resolvedLegs = new ArrayList<>();
             for (RequestedLeg leg : legs) {
                 Response response = Objects.requireNonNull(responsesByPayer.get(leg.payer()));
-                if (!(response instanceof Response.Account payer)) {
+                if (!(response instanceof Response.AccountProfile payer)) {
                     call.sendView(response);
                     return;
                 }
@@ -82,12 +82,12 @@ public final class GroupCall {
         });
     }
 
-    private static Response createCurrencyProblem(int legIndex, RequestedLeg leg, Response.Account payer) {
+    private static Response createCurrencyProblem(int legIndex, RequestedLeg leg, Response.AccountProfile payer) {
         String field = "legs[%d].currency".formatted(legIndex);
         return Response.Problem.ofInvalidField(
                 field,
                 "%s=%s differs from the currency %s of payer=%d"
-                        .formatted(field, leg.currency(), payer.currency(), payer.id()));
+                        .formatted(field, leg.currency(), payer.currency(), leg.payer()));
     }
 
     private void startGroup(CreateTransferGroup request, boolean waitForOutcome) {
