@@ -126,7 +126,7 @@ public final class CutCombiner {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);
             case GetPositions _ -> ParticipantReports.combinePositions(parts, streamGroupMovements());
-            case GetExposures _ -> CapOperations.combineExposures(parts);
+            case GetExposures _ -> CapOperations.combineExposures(parts, streamGroupMovements());
             case GetUsage _ -> ParticipantReports.combineUsage(parts);
             default -> buildAudit();
         };

@@ -5,12 +5,14 @@ import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.ExposureTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.cap.GetExposures;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,11 @@ class GroupCutTest {
         assertThat(((Response.Positions) cluster.queryCut(new GetPositions("shop"))).listPositions())
                 .extracting(position -> position.received().longValue())
                 .isEqualTo(shopTotal == 0 ? List.of() : List.of(shopTotal));
+        List<ExposureTable.Exposure> exposures =
+                ((Response.Exposures) cluster.queryCut(new GetExposures(null))).listExposures();
+        assertThat(sumTerm(exposures, "shop", ExposureTable.Exposure::netSent)).isEqualTo(-shopTotal);
+        assertThat(sumTerm(exposures, "bank", ExposureTable.Exposure::netSent)).isEqualTo(shopTotal);
+        assertThat(sumTerm(exposures, "bank", ExposureTable.Exposure::reserved)).isBetween(0L, held);
         assertThat(((Response.Audit) cluster.queryCut(new GetAudit(false)))
                         .currencies()
                         .get("EUR")
@@ -123,6 +131,14 @@ class GroupCutTest {
                 .isEqualTo(held);
         assertThat(cluster.queryCut(new GetAccruedFees("EUR")))
                 .isEqualTo(new Response.AccruedFees("EUR", FEE * legCount));
+    }
+
+    private static long sumTerm(
+            List<ExposureTable.Exposure> exposures, String participant, ToLongFunction<ExposureTable.Exposure> term) {
+        return exposures.stream()
+                .filter(exposure -> exposure.participant().equals(participant))
+                .mapToLong(term)
+                .sum();
     }
 
     /** Returns, as masks, the sets of whole groups that explain a read of {@code accounts}. */

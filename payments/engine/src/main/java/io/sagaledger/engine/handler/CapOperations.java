@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExposureTable;
 import io.sagaledger.model.NetDebitCap;
@@ -20,6 +21,7 @@ import io.sagaledger.replica.machine.MachineResponse;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Books and lists settlements on their participant's pool shard, and reads exposures at a cut. */
@@ -131,9 +133,21 @@ public record CapOperations(MachineState state) {
         });
     }
 
-    public static Response combineExposures(List<MachineResponse> parts) {
+    /** {@code groupMovements} are those of committed groups that the parts do not include yet. */
+    public static Response combineExposures(
+            List<MachineResponse> parts, Stream<BranchCapture.Movement> groupMovements) {
         var table = new ExposureTable();
         parts.forEach(part -> table.addRows(((Response.Exposures) part).rows().values()));
+        groupMovements
+                .filter(movement ->
+                        !movement.credit() && movement.payerParticipantId() != movement.payeeParticipantId())
+                .forEach(debit -> {
+                    long payerCapId = NetDebitCap.toId(debit.payerParticipantId(), debit.currency());
+                    long payeeCapId = NetDebitCap.toId(Math.max(0, debit.payeeParticipantId()), debit.currency());
+                    table.addTerm(payerCapId, ExposureTable.Term.RESERVED, -debit.amount());
+                    table.addTerm(payerCapId, ExposureTable.Term.NET_SENT, debit.amount());
+                    table.addTerm(payeeCapId, ExposureTable.Term.NET_SENT, -debit.amount());
+                });
         return new Response.Exposures(new ParticipantRows(
                 ((Response.Exposures) parts.getLast()).rows().namesById(), table.copyRows()));
     }
