@@ -11,6 +11,7 @@ import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.LocalCluster;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -154,6 +155,26 @@ class CapApiTest {
                 .extracting(AuditLogPage.Entry::action)
                 .containsExactlyInAnyOrder(
                         "put_participant", "put_cap", "book_settlement", "book_settlement", "delete_cap");
+    }
+
+    @Test
+    void exportsOnlyTheSettlementsOfTheTokensParticipant(@TempDir Path directory) throws Exception {
+        for (String name : List.of("cap-exporter", "cap-unrelated")) {
+            client.putParticipant(name, null).join();
+            client.bookSettlement(name, "pay-in", CURRENCY, null, 40).join();
+            client.bookSettlement(name, "payout", CURRENCY, null, -40).join();
+        }
+        Files.writeString(
+                directory.resolve("cluster.json"),
+                Files.readString(cluster.getDirectory().resolve("cluster.json"))
+                        .replace(
+                                operator.token(),
+                                client.createToken("cap-exporter").join().token()));
+
+        String table = new ExportFiles(directory, directory).exportTable("settlements.parquet", "--type=settlements");
+
+        assertThat(ExportFiles.queryRows("select participant, amount from " + table))
+                .containsExactly("cap-exporter|40", "cap-exporter|-40");
     }
 
     @Test

@@ -38,8 +38,9 @@ public final class ExposureTable {
         }
     }
 
+    /** Settlements keep their row even if they sum to 0, so that a participant's report names it whenever it has any. */
     public void addTerm(long capId, Term term, long amount) {
-        if (amount != 0) {
+        if (amount != 0 || term == Term.SETTLED) {
             int offset = findOrInsert(capId);
             rows.buffer[offset + 1 + term.ordinal()] += amount;
         }

@@ -1,7 +1,7 @@
 package io.sagaledger.cli.export;
 
 import io.sagaledger.cli.export.Column.ValueType;
-import io.sagaledger.client.Participant;
+import io.sagaledger.client.Cap;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Settlement;
 import io.sagaledger.client.TimeRange;
@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the settlements of {@code participant}, or of all participants if it is null, that satisfy {@code filter}. */
+/** Reads the settlements of {@code participant}, or all that the caller may see if it is null, that satisfy {@code filter}. */
 record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<Settlement> filter)
         implements RowSource<Settlement> {
     static final List<Column<Settlement>> COLUMNS = List.of(
@@ -40,11 +40,8 @@ record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<
 
     @Override
     public void copyRows(TableWriter<Settlement> writer, Progress progress) throws IOException, InterruptedException {
-        List<String> names = participant != null
-                ? List.of(participant)
-                : nodes.executeRead(SagaledgerClient::listParticipants).stream()
-                        .map(Participant.Summary::name)
-                        .toList();
+        List<String> names =
+                participant != null ? List.of(participant) : nodes.executeRead(SettlementSource::listNames);
         TableWriter.Sink<Settlement> sink = writer.createSink();
         for (List<String> group : names.stream()
                 .gather(Gatherers.windowFixed(PARTICIPANTS_PER_READ))
@@ -55,6 +52,13 @@ record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<
             }
         }
         sink.flushRows();
+    }
+
+    /** A participant's token may not list the participants, but its caps name it if it has a settlement. */
+    private static CompletableFuture<List<String>> listNames(SagaledgerClient client) {
+        return client.listCaps(null)
+                .thenApply(caps ->
+                        caps.stream().map(Cap.Usage::participant).distinct().toList());
     }
 
     private static CompletableFuture<List<Settlement.Page>> readFirstPages(
