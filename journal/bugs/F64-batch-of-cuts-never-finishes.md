@@ -39,6 +39,6 @@ A page of exported balances listed its accounts before it waited in `BulkReadQue
 
 Cost: the reports and key searches of one caller wait for each other, and the later lines of a paused batch wait too.
 
-Tests: `FanOutTest.boundsEveryReadOfSeveralShards`, `leavesTheMemoryOfTheCallerToOtherRequestsWhileABatchWaits`,
+Tests: `FanOutTest.boundsEveryOperationOnSeveralShards`, `leavesTheMemoryOfTheCallerToOtherRequestsWhileABatchWaits`,
 `startsASingleReadBeforeTheWaitingLinesOfABatch` and `refusesASingleReadAfterItsTimeoutButNoLineOfAFile`, and
 `ExportTest.queuedBalancePageHoldsNoMemoryPerAccount`.

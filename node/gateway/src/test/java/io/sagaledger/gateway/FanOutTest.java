@@ -13,10 +13,12 @@ import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settlement;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.audit.ListAuditLog;
+import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.SearchKey;
@@ -84,12 +86,17 @@ class FanOutTest extends GatewayTestBase {
                 "'get_usage'|1",
                 "'get_accrued_fees','currency':'EUR'|1",
                 "'search_key','key':'key'|3",
-                "'list_audit_log'|4"
+                "'list_audit_log'|4",
+                "'book_settlement','name':'bank','key':'key','currency':'EUR','amount':-1|1"
             })
-    void boundsEveryReadOfSeveralShards(String fields, int requestsPerLine) throws Exception {
+    void boundsEveryOperationOnSeveralShards(String fields, int requestsPerLine) throws Exception {
         backend.override = request -> switch (request) {
             case SearchKey _ -> new Response.KeyMatchPage(List.of(), 0);
             case ListAuditLog _ -> new Response.AuditRecords(List.of(), 0);
+            case BookSettlement booking ->
+                new Response.BookedSettlement(
+                        booking.name(),
+                        new Settlement(1, booking.key(), booking.currency(), booking.window(), booking.amount(), 1));
             default -> null;
         };
         int lineCount = MAX_RUNNING_COUNT + 1;
@@ -169,8 +176,9 @@ class FanOutTest extends GatewayTestBase {
 
     private CompletableFuture<HttpResponse<String>> startBlockedBatch(String fields, int lineCount) throws IOException {
         restartGateway(GatewayLimits.DEFAULT, null, SINGLE_EVENT_LOOP);
-        backend.deferredRequests =
-                request -> request instanceof Request.CutQuery || request instanceof Request.ForShard;
+        backend.deferredRequests = request -> request instanceof Request.CutQuery
+                || request instanceof Request.ForShard
+                || request instanceof BookSettlement;
         String lines = ("{'op':" + fields + "}\n").repeat(lineCount);
         return client.sendAsync(
                 buildRequest(OPERATOR_TOKEN, "POST /v1/batch", lines).build(), HttpResponse.BodyHandlers.ofString());

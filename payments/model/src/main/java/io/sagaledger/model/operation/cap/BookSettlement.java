@@ -12,6 +12,7 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -26,6 +27,9 @@ import java.util.List;
 public record BookSettlement(String name, String key, String currency, int window, long amount)
         implements Request.ForParticipant {
     static final String PATH = "/v1/participants/{name}/settlements";
+
+    /** A round's messages share their frames and log entries with those of other caps, so they cost less than the requests of a read. */
+    private static final int SHARDS_PER_FAN_OUT_REQUEST = 8;
 
     public static final OperationSpec<BookSettlement> SPEC = new OperationSpec<>(
             212,
@@ -42,7 +46,14 @@ public record BookSettlement(String name, String key, String currency, int windo
                     Field.toMask(Field.NAME, Field.KEY),
                     Field.toMask(Field.CURRENCY, Field.WINDOW, Field.AMOUNT),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(BookSettlement::parseFields))));
+                    BookSettlement::executeRoute)));
+
+    /** A settlement can start a round of its cap's pool with every shard, so the number of concurrent ones falls with the shard count. */
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        BookSettlement request = parseFields(fields);
+        call.runFanOut(
+                Math.ceilDiv(fields.getShardCount(), SHARDS_PER_FAN_OUT_REQUEST), () -> call.submitRequest(request));
+    }
 
     private static BookSettlement parseFields(RequestFields fields) {
         long amount = fields.getInteger(Field.AMOUNT, -RequestFields.MAX_INTEGER, RequestFields.MAX_INTEGER);
