@@ -1,10 +1,5 @@
 package io.sagaledger.engine;
 
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.model.GroupMembership;
-import io.sagaledger.engine.saga.Saga;
-import io.sagaledger.engine.message.GroupMessage;
-import io.sagaledger.engine.group.GroupPrefetcher;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.engine.message.Credit;
@@ -25,8 +20,6 @@ final class Prefetcher {
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
 
-    private final IntArrayList legSlots = new IntArrayList();
-    private @Nullable GroupPrefetcher groups;
     private final IntArrayList sagaSlots = new IntArrayList();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -47,7 +40,7 @@ final class Prefetcher {
         for (MachineMessage message : messages) {
             collectMessage(message);
         }
-        sink = readRows() + readGroups();
+        sink = readRows();
     }
 
     private void collectRequest(MachineRequest request) {
@@ -64,39 +57,9 @@ final class Prefetcher {
             accountIds.add(credit.getPayee());
         } else if (message instanceof StepRequest request) {
             accountIds.add(request.getPayee());
-            if (request.getGroupNumber() != 0) {
-                getGroups().collectBranch(request.getGroupNumber());
-            }
         } else if (message instanceof StepReply reply) {
             sagaSlots.add(reply.getSlot());
-            if (reply.isForLeg()) {
- legSlots.add(reply.getSlot());
-}
-        } else if (message instanceof GroupMessage groupMessage) {
-            getGroups().collectMessage(groupMessage);
         }
-    }
-
-    private GroupPrefetcher getGroups() {
-        if (groups == null) {
-            groups = new GroupPrefetcher(state.groups);
-        }
-        return groups;
-    }
-
-    /** Follows {@link #readRows}, because the details of a leg name its group. A slot may be stale. */
-    private long readGroups() {
-        for (int index = 0; index < legSlots.size(); index++) {
-            Saga leg = state.sagas.findForCommand(legSlots.get(index));
-            GroupMembership group = leg == null ? null : leg.getDetails().attributes().group();
-            if (group != null) {
-                getGroups().collectGroup(group.groupId());
-            }
-        }
-        long sum = groups == null ? 0 : groups.readCollected();
-        legSlots.clear();
-        groups = null;
-        return sum;
     }
 
     private long readRows() {

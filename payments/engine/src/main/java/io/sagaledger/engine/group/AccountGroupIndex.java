@@ -121,25 +121,6 @@ final class AccountGroupIndex {
         }
     }
 
-    /** Reads the first nodes of {@code groupNumbers} and the slots of {@code accounts}, and returns a value that depends on them. */
-    long prefetchNodes(LongArrayList groupNumbers, LongArrayList accounts) {
-        Node[] nodes = new Node[2 * groupNumbers.size()];
-        for (int index = 0; index < groupNumbers.size(); index++) {
-            nodes[2 * index] = undecidedNodes.get(groupNumbers.get(index));
-            nodes[2 * index + 1] = committedNodes.get(groupNumbers.get(index));
-        }
-        for (Node node : nodes) {
-            if (node != null) {
-                accounts.add(node.lists.account);
-            }
-        }
-        long sum = 0;
-        for (int index = 0; index < accounts.size(); index++) {
-            sum += listsByAccount.get(accounts.get(index)) == null ? 0 : 1;
-        }
-        return sum;
-    }
-
     boolean hasUndecidedGroup(long[] accounts) {
         return !undecidedNodes.isEmpty()
                 && Arrays.stream(accounts).anyMatch(account -> findHead(account, false) != null);

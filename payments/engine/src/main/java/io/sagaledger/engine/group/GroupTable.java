@@ -79,19 +79,6 @@ public final class GroupTable {
         return demand == null ? 0 : demand.get(participantId);
     }
 
-    boolean isCoordinator(TransferId groupId) {
-        return groupId.shard() == context.getShard();
-    }
-
-    AccountGroupIndex getBranchIndex() {
-        return branchIndex;
-    }
-
-    @Nullable
-    OpenGroup findGroup(long sequence) {
-        return groupsBySequence.get(sequence);
-    }
-
     public @Nullable OpenGroup findGroup(TransferId id) {
         OpenGroup group = groupsBySequence.get(id.sequence());
         return group != null && group.id().equals(id) ? group : null;

@@ -168,7 +168,7 @@ public final class SagaTable {
 
     /** Like {@link #findBySlot}, but the result is valid only until the next command. */
     @Nullable
-    public Saga findForCommand(int slot) {
+    Saga findForCommand(int slot) {
         return slot >= getSlotLimit() || SagaRow.isFree(rows.get(slot)) ? null : loadSaga(slot, reusedSaga);
     }
 
