@@ -17,6 +17,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The receiving bank's decision](payee-approval.md)
 - [Relays between owners and banks](relays.md)
 - [Transfer groups](transfer-groups.md)
+- [The cost of a group's leg](group-tables.md)
 - [Settlement windows](settlement-windows.md)
 - [Net debit caps](net-debit-caps.md)
 - [Transfer fields, refunded amounts and hold notices](transfer-fields.md)
