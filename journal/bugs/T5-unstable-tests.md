@@ -42,3 +42,9 @@ Three cases failed in the first whole run of the parallel suite, at a load avera
 | `PeerTransportTest.keepsTheSessionOfAnExpiredCertificateUntilItsAuthorityIsRetired` had no session | Inferred: the setup used up the certificate's 4 s before the first handshake. | It issues the certificate last, and waits for the session. |
 
 In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out at a load average of 180, and `DistributionIT` saw `node --version` end with SIGUSR1. None has a known cause or has recurred.
+
+## `ClusterCommandTest.drainPersistsAcrossARestart`
+
+It failed once, on `9f09c77a` at a load average near 95. `cluster drain s2` got 409, because no replica of shard 0 counted as healthy, the local one included. The preceding test had just removed a node that was the
+destination of that shard's move. `ShardHealth` counts no replica while its shard changes owners, so a planned handover probably coincided with the check. The nodes' logs were not kept, so that is unproven.
+The refusal has no effect, but its message misleads. A fix to try: `ControlClient.commitChange` repeats the query for a second while replicas serve without an owner.
