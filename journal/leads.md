@@ -54,6 +54,14 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A node that got SIGTERM under load answered up to 40 requests with 504 within seconds. Three 504s followed 26 to 30 s of waiting on three cores. Neither was traced.
 - `storm` at 12,000/s had 46,539 misses in one of four runs on shared cores.
 
+## Windows and caps
+
+- Caps and settlements accept an unregistered currency, so a typing error leaves a bank without its cap.
+- A forced recovery that loses whole windows reuses their ids, and marks only the first as `recovered`.
+- On 600 shards and six cores, a close took 2.7 to 3.8 s and delayed a payment by up to 2 s, and setting 3,000 caps took about a minute.
+- A payout that needs an unavailable shard waited 41 s for its 503.
+- `CapacityGuard` does not count the heap of the allowances.
+
 ## Barely tested
 
 Faults behind proxies, a full ledger heap, large index merges, the client on Java 21, and container limits.
