@@ -133,6 +133,84 @@ Each cell has the values of the same three runs.
 - **Three commits, for the latency.** 298 / 408 ms at 60,000/s is 1.75 and 1.5 times the limit of two commits, and 1.2 times that of three.
 - The p99 passes 500 ms above 280,000/s. No run between that and 420,000/s was free of steal.
 
+## `5095b8a4`: two commits
+
+`3d0c2280`, with three commits, and `5095b8a4` ran alternately on one 32-core host, with 40 M accounts and their ahead-of-time caches:
+
+    bin/sagaledger bench --workload peak --rate 60000,420000,R --warmup-s 12 --duration-s 12 --check-fraction 0.0002
+
+Only the new version ran the third rate. No run had a violation or an owner change. Steal was 0.1 cores in the first old run at 420,000/s, and otherwise 0.
+The versions differ by more than the third commit, so these are not one change's gains. **The intervals are 12 s, and the headline's target is for 60 s.**
+
+| Offered | Version, run | Finished/s | p50 / p99, ms | Misses | Holds', decisions', reads' p99 | Cores | us | Allocated, B | Written, B |
+|---|---|---|---|---|---|---|---|---|---|
+| 60,000/s | Old, 1 | All | 300 / 411 | 0 | 411, 406, 149 | 12.3 | 206 | 20,277 | 331 |
+| | Old, 2 | All | 299 / 408 | 0 | 408, 404, 148 | 10.9 | 182 | 19,884 | 316 |
+| | Old, 3 | All | 298 / 408 | 0 | 408, 404, 148 | 11.1 | 186 | 19,913 | 319 |
+| | New, 1 | All | 219 / 315 | 0 | 204, 302, 185 | 12.1 | 202 | 15,387 | 283 |
+| | New, 2 | All | 218 / 314 | 0 | 204, 302, 184 | 11.6 | 193 | 15,406 | 285 |
+| | New, 3 | All | 220 / 316 | 0 | 205, 303, 177 | 13.2 | 221 | 15,844 | 303 |
+| 420,000/s | Old, 1 | 407,657 | 640 / infinite | 217,540 | Infinite, 1,048, infinite | 29.9 | 73 | 11,502 | 162 |
+| | Old, 2 | 411,875 | 651 / 1,088 | 65,742 | 1,087, 990, 601 | 29.0 | 70 | 11,845 | 169 |
+| | Old, 3 | 419,580 | 528 / 742 | 0 | 742, 728, 355 | 29.4 | 70 | 11,402 | 165 |
+| | New, 1 | 416,958 | 352 / **534** | 0 | 362, 479, 270 | 26.0 | 62 | 7,933 | 146 |
+| | New, 2 | 420,142 | 294 / 415 | 0 | 282, 382, 212 | 25.3 | 60 | 7,831 | 141 |
+| | New, 3 | 421,120 | 330 / 480 | 0 | 326, 432, 243 | 25.9 | 62 | 7,847 | 140 |
+| 450,000/s | New, 2 | 450,023 | 355 / 574 | 0 | 401, 514, 296 | 26.8 | 60 | 7,878 | 148 |
+| | New, 3 | 432,855 | 440 / 927 | 0 | 623, 855, 553 | 27.3 | 63 | 8,238 | 153 |
+| 480,000/s | New, 1 | 481,519 | 494 / 1,182 | 0 | 898, 974, 665 | 28.4 | 59 | 8,481 | 144 |
+
+Every miss was a refusal. The old version retained 85 B per transfer and replica, and the new one 68 or 69. A site had at most 12.8 GiB in both.
+Two figures are worse at 60,000/s: the reads' p99, by about 35 ms, and the median of the cores, 12.1 against 11.1, although those ranges overlap.
+
+| Phase, ms | 60,000/s, run 2: p50, p99 | Node's mean: median, 90%, worst | 450,000/s, run 2 | Node's mean | 480,000/s, run 1 | Node's mean |
+|---|---|---|---|---|---|---|
+| Gateway to worker | 1.3, 3.6 | 1.4, 1.4, 1.4 | 3.4, 54 | 6.2, 8.0, 9.1 | 8.8, 177 | 20, 32, 41 |
+| Forwarding to the owner | 50, 98 | 46, 60, 60 | 56, 114 | 56, 71, 73 | 69, 191 | 72, 86, 89 |
+| Waiting for the entry | 3.6, 7.6 | 3.5, 3.6, 3.6 | 12, 31 | 13, 13, 14 | 12, 33 | 14, 15, 15 |
+| Commit, at the owner | 76, 123 | 69, 108, 108 | 90, 151 | 84, 121, 121 | 96, 157 | 91, 128, 129 |
+| Commit, at a follower | 77, 100 | 77, 84, 85 | 87, 124 | 87, 94, 95 | 92, 125 | 92, 101, 101 |
+| Commit to apply | 0.5, 1.9 | 0.6, 0.6, 0.6 | 3.5, 51 | 6.3, 8.0, 8.6 | 9.4, 181 | 21, 34, 40 |
+| Apply of an entry | 0.05, 0.2 | 0.05, 0.05, 0.05 | 0.4, 4.6 | 0.6, 0.6, 0.6 | 0.5, 5.9 | 0.8, 0.8, 0.8 |
+| Channel hop | 2.5, 4.7 | 2.2, 2.3, 2.3 | 8.3, 43 | 9.5, 11, 12 | 17, 155 | 25, 32, 41 |
+| Response | 1.2, 3.1 | 1.2, 1.4, 1.5 | 3.9, 12 | 4.1, 4.2, 4.2 | 3.9, 12 | 4.2, 4.3, 4.4 |
+| A node's cores | | 0.67, 0.68, 0.69 | | 1.60, 1.64, 1.67 | | 1.69, 1.77, 1.78 |
+| Transfer, times the limit of 170 / 270 ms | 1.3, 1.2 | | 2.1, 2.1 | | 2.9, 4.4 | |
+
+Each cell has the values of the same three intervals.
+
+| Threads per node | Computing, % | Sending or syncing, % | Waiting for the disk, % | For a core, % | Idle, % | us | Allocated B |
+|---|---|---|---|---|---|---|---|
+| 3 for the cycle and the workers | 12; 39; 40 | 1.8; 2.0; 1.7 | | 0.8; 17; 23 | 85; 42; 35 | 104; 41; 39 | 12,677; 6,819; 7,078 |
+| 2 API | 4.0; 7.8; 8.3 | 2.3; 1.3; 1.3 | | 3.4; 9.2; 12 | 90; 82; 79 | 31; 6.0; 6.0 | 889; 659; 670 |
+| 1 WAL | 2.2; 1.4; 1.2 | 3.6; 3.0; 2.4 | 0; 2.0; 0 | 18; 15; 15 | 76; 78; 81 | 14; 1.5; 1.1 | 57; 4; 3 |
+| 8 storage | 0.2; 0.6; 0.8 | 0.1; 0.2; 0.2 | | 0.1; 1.3; 2.0 | 100; 98; 97 | 5.3; 1.9; 2.5 | 1,424; 305; 646 |
+| Collector, compiler and others | | | | | | 12; 3.0; 3.8 | 359; 91; 85 |
+| The generator and the proxy | | | | | | 26; 5.7; 5.6 | |
+
+**The last node** spent 9.3, 46 and 142 ms in the phases within a site, against the median's 8.9, 40 and 85. At 450,000/s more of its threads waited for a core. The table named no cause for the other two.
+
+**What stands in the way.**
+
+- **CPU, for the rate.** 420,000/s kept a p99 of 500 ms in two of three runs, and no higher rate did. A saga takes 59 to 63 us there and above, 13 times the limit, and 600,000/s needs at most 53 with every core busy.
+  The cycle and the workers take two thirds of that. From 26 busy cores they also wait for a core, and the queues before the workers and before apply make the p99.
+- **The disk, in one run.** In run 3 at 450,000/s the WAL thread waited for it 32% of the time, and a commit's p99 was 260 ms instead of 151.
+- **The cost per cycle, for the cores at 60,000/s.** A saga costs over three times as much as in large batches. The latency is within 1.3 times the limit.
+
+### Other workloads, on `e643b066`
+
+One run each, on another host, with `--check-fraction 0.0002`. None had a violation. **The first three had steal, so they neither confirm nor refute a target.** `hot-payer` and `hot-payee` were not run.
+
+| Workload, rate | Accounts; warm-up, duration | Steal, cores | p50 / p99 / slowest, ms | Misses | Cores; us | Other results |
+|---|---|---|---|---|---|---|
+| `storm`, 72,000/s | 40 M; 45, 12 s | **15.4** | 834 / 2,518 / 4,118 | 51,895 refusals | 18.0; 295 | 305,413 sagas: owned after 1,060 ms, finished after 4,570. The seconds' p99 rose from about 320 to 960 ms before the pause. The generator's `send_lag` had a p99 of 2.3 s. |
+| `noisy-neighbor`, 60,000/s | 4 M; 10, 10 s | **10.8** | 331 / 528 / 760 | 0 | 15.5; 259 | 143,000/s of the flood's 300,000 writes/s were served. |
+| `scheme`, 30,000/s | 2 M; 18, 12 s | **2.3** | 486 / 916 / 1,482 | 0 | 24.8; 819 | Events' p99 743 ms |
+| The same with `--caps half-used --close-windows-s 10` | The same | 0 | 382 / 576 / 1,155 | 0 | 25.5; 846 | Events' p99 528 ms. Closing a window took about 1.0 s. The final checks ended, after 7.6 s, and covered one exported window. |
+| `peak --protocol http2`, 250,000/s | 4 M; 12, 8 s | 0 | 276 / 394 / 659 | 0 | 25.5; 102 | The verdict was `PASS`. |
+
+Caps and windows together cost 3% more CPU per payment in this one pair. Its latencies cannot be compared, because only one run had steal.
+
 ## Earlier measurements, on `22602e56`
 
 These predate the nodes' timing. The separate machines were shared virtual ones with 4 cores, TLS and no ahead-of-time cache, and their network took about one core each. Each
