@@ -48,3 +48,8 @@ In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out a
 It failed once, on `9f09c77a` at a load average near 95. `cluster drain s2` got 409, because no replica of shard 0 counted as healthy, the local one included. The preceding test had just removed a node that was the
 destination of that shard's move. `ShardHealth` counts no replica while its shard changes owners, so a planned handover probably coincided with the check. The nodes' logs were not kept, so that is unproven.
 The refusal has no effect, but its message misleads. A fix to try: `ControlClient.commitChange` repeats the query for a second while replicas serve without an owner.
+
+## `S3ObjectStoreTest.namesMissingObject`
+
+It failed once, on `fe611c3b`, whose archive module is that of earlier passing runs: an object could be read after its deletion. The case took 13.7 s. Probably its upload timed out and was repeated, and the test's server
+completed the first attempt after the deletion. The server's log was not kept.
