@@ -211,6 +211,18 @@ One run each, on another host, with `--check-fraction 0.0002`. None had a violat
 
 Caps and windows together cost 3% more CPU per payment in this one pair. Its latencies cannot be compared, because only one run had steal.
 
+### Longer runs, on `7c4f6220`
+
+One run each on a 32-core host of its own, with the ahead-of-time cache and no violation.
+
+| Workload | Steal, cores | Result |
+|---|---|---|
+| `peak`, 400,000/s, 40 M accounts, **60 s** | 0.1 | No miss; 357 / 583 ms; reads' p99 300 ms; 65 us on 26.1 cores; 149 B written and 72 retained; I/O wait up to 2.5 cores |
+| `storm`, with its defaults | 0.5 | No miss. 306,191 sagas were owned after 0.86 s and finished after 2.45 s, and the slowest transfer took 1.6 s. 0.4.0 had 0.98, 2.3 and 2.0 s with 8 M accounts. |
+| `hot-payer`, 400,000/s offered, 4 M accounts, 10 s | 0 | 267,000/s finished, on 13.6 cores. 0.4.0 finished 196,000/s. |
+
+So the runs of 12 s overstate the headline: over 60 s, it is below 400,000/s. Why the longer run is slower was not traced.
+
 ## Earlier measurements, on `22602e56`
 
 These predate the nodes' timing. The separate machines were shared virtual ones with 4 cores, TLS and no ahead-of-time cache, and their network took about one core each. Each
