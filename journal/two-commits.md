@@ -29,7 +29,7 @@ The latencies are those of a model of the network alone. An earlier model check 
 | What a waiting saga keeps | One bit. The shard remembers its last saga sequence at each barrier, which tells whether one came since. | The generation and the barrier number, for which the saga's row has no room without a migration of every checkpoint |
 | A hold's capture | Uses that bit | A fresh attestation. The request names only the hold, so it would take two lookups. After a barrier in its bucket, a capture takes three commits. |
 | The log's layout | A second row type, with four more columns | Widening type 100, whose bytes the audit log stores |
-| Who looks up the payee | The worker | The API thread, in `68c604ac`. That added two thread switches, of 2 to 4 ms each, and two rows per transfer in the queues between them. |
+| Who looks up the payee | The worker | The API thread, as in `cef88dcf`. That added two thread switches, of 2 to 4 ms each, and two rows per transfer in the queues between them. |
 | A lookup that fails | The transfer goes on without an attestation | Failover, which can take 4 s before the write has even started |
 | A cache of attestations | None | It cannot hit among 40 M evenly used payees, and a hot payee's lookup is cheap already |
 
@@ -46,7 +46,7 @@ derive it. An entry needs an offset for cursors, links and the index, and the de
 These are alternating runs on a 32-core host of their own, with 40 M accounts and no ahead-of-time cache. 600,000/s were offered, for 22 s of warm-up and 10 s, so both versions were saturated and refused some.
 None had a violation. Both commits have the barriers and the disclosure, and neither has the derived hold entry.
 
-| | `bdd820ad`, three commits | `68c604ac`, two |
+| | `2fd06b02`, three commits | The same with attestations from the gateway, two |
 |---|---|---|
 | Finished per second | 324,000; 472,000; 484,000 | 362,000; 543,000; 493,000 |
 | us, with the generator and the proxy | 68.4; 62.4; 61.2 | 73.2; 53.7; 60.3 |
