@@ -19,6 +19,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
@@ -367,10 +368,10 @@ class RoutesTest extends GatewayTestBase {
                     .path("properties")
                     .fieldNames()
                     .forEachRemaining(names::add);
-            long mask = operation.route().parameterMask() | operation.route().bodyMask();
-            Stream<String> implementedNames = Arrays.stream(Field.values())
-                    .filter(field -> (mask & field.getBit()) != 0)
-                    .map(Field::getName);
+            FieldSet fields =
+                    operation.route().parameterFields().union(operation.route().bodyFields());
+            Stream<String> implementedNames =
+                    Arrays.stream(Field.values()).filter(fields::contains).map(Field::getName);
 
             assertThat(implementedNames.filter(name -> !name.contains(".")))
                     .as(operation.route().methodAndPath())

@@ -3,6 +3,7 @@ package io.sagaledger.model;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.RequestFields;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +33,7 @@ public record ParticipantControls(ParticipantStatus status, List<IdRange> idRang
                 return List.of();
             }
             List<IdRange> ranges = fields
-                    .parseObjects(Field.ACCOUNT_ID_RANGES, Field.toMask(Field.FROM, Field.TO), Change::parseRange)
+                    .parseObjects(Field.ACCOUNT_ID_RANGES, FieldSet.of(Field.FROM, Field.TO), Change::parseRange)
                     .stream()
                     .sorted(Comparator.comparingLong(IdRange::from))
                     .toList();

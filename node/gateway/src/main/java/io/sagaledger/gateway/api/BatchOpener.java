@@ -11,6 +11,7 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 
 /**
  * Decides when a batch starts. Once a response has started, nginx forwards no more of its request, and proxies written in
@@ -35,7 +36,7 @@ final class BatchOpener implements ExchangeListener {
 
     private BatchOpener(LoopContext context, ApiRequest request) {
         Fields fields = context.clearFields();
-        fields.putQuery(request.query(), Field.STEPS.getBit());
+        fields.putQuery(request.query(), FieldSet.of(Field.STEPS));
         this.context = context;
         this.request = request;
         this.exchange = request.exchange();

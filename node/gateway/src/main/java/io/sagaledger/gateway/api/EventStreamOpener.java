@@ -7,6 +7,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class EventStreamOpener {
     private static final String CURSOR_NOW = "now";
 
-    private static final long QUERY_MASK =
-            Field.toMask(Field.CURSOR, Field.FROM, Field.FOLLOW, Field.INCLUDE, Field.PARTITION, Field.PARTITION_COUNT);
+    private static final FieldSet QUERY_FIELDS =
+            FieldSet.of(Field.CURSOR, Field.FROM, Field.FOLLOW, Field.INCLUDE, Field.PARTITION, Field.PARTITION_COUNT);
 
     private final LoopContext context;
     private final EventRouter router;
@@ -51,7 +52,7 @@ final class EventStreamOpener {
         this.router = router;
         this.request = request;
         Fields fields = context.clearFields();
-        fields.putQuery(request.query(), QUERY_MASK);
+        fields.putQuery(request.query(), QUERY_FIELDS);
         String cursor = fields.hasValue(Field.CURSOR) ? fields.getString(Field.CURSOR) : null;
         int shardCount = context.gateway().config().shardCount();
         this.queue = context.gateway().queues().getQueue(request.credential().principal());

@@ -8,6 +8,7 @@ import io.sagaledger.gateway.json.Result;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.replica.machine.Principal;
 
 /** Serves {@code acknowledge_messages}. It reaches no shard and ends admitted work, so overload never refuses it. */
@@ -15,23 +16,23 @@ final class MessageAcknowledgements {
     /** Estimates the CPU time of one acknowledgement, including its way to another node. */
     static final long CPU_NANOS = 5_000;
 
-    private static final long BODY_MASK = Field.toMask(Field.STREAM, Field.SEQUENCE);
+    private static final FieldSet BODY_FIELDS = FieldSet.of(Field.STREAM, Field.SEQUENCE);
     private static final byte[] START_WITH_STREAM = JsonOutput.encodeTemplate("{'stream':");
     private static final byte[] SEQUENCE = JsonOutput.encodeTemplate(",'sequence':");
 
     private MessageAcknowledgements() {}
 
     static Result executeLine(LoopContext context, Principal principal, Fields fields) {
-        fields.checkAllowed(BODY_MASK | Field.OP.getBit());
+        fields.checkAllowed(BODY_FIELDS.with(Field.OP));
         return acknowledgeMessages(context, principal, fields);
     }
 
     static void serveRequest(LoopContext context, ApiRequest request) {
         BodyAggregator.readBody(context, request, body -> {
             Fields fields = context.clearFields();
-            fields.putQuery(request.query(), 0);
+            fields.putQuery(request.query(), FieldSet.EMPTY);
             context.parser().parseObject(body, 0, body.length, fields);
-            fields.checkAllowed(BODY_MASK);
+            fields.checkAllowed(BODY_FIELDS);
             context.responder()
                     .sendResult(
                             request.exchange(),

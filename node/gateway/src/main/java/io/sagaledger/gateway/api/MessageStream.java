@@ -12,6 +12,7 @@ import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.FieldSet;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -51,7 +52,7 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     }
 
     static void openStream(LoopContext context, ApiRequest request) {
-        context.clearFields().putQuery(request.query(), 0);
+        context.clearFields().putQuery(request.query(), FieldSet.EMPTY);
         MessageAcknowledgements.checkParticipant(request.credential().principal());
         Exchange exchange = request.exchange();
         if (!exchange.getMemory().tryRetainBytes(STREAM_BYTES)) {

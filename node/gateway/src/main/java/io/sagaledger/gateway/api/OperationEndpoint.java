@@ -12,6 +12,7 @@ import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +33,7 @@ final class OperationEndpoint {
         this.context = context;
         this.operation = operation;
         this.keyInHeader = !operation.route().getMethod().equals("GET")
-                && (operation.route().parameterMask() & Field.KEY.getBit()) != 0;
+                && operation.route().parameterFields().contains(Field.KEY);
     }
 
     void serveRequest(ApiRequest request) {
@@ -95,17 +96,17 @@ final class OperationEndpoint {
     private Fields collectFields(ApiRequest request, byte[] body) {
         Fields fields = context.clearFields();
         context.parser().parseObject(body, 0, body.length, fields);
-        fields.checkAllowed(operation.route().bodyMask());
-        long parameterMask = operation.route().parameterMask();
-        request.pathParameters().forEach((name, value) -> fields.putParameter(name, value, parameterMask));
+        fields.checkAllowed(operation.route().bodyFields());
+        FieldSet parameterFields = operation.route().parameterFields();
+        request.pathParameters().forEach((name, value) -> fields.putParameter(name, value, parameterFields));
         RequestHead head = request.exchange().getHead();
         if (keyInHeader && !(operation.isFenced() && head.idempotencyKeys().isEmpty())) {
             fields.putKeyHeader(decodeKey(head));
         }
-        if (head.ifMatch() != null && (parameterMask & Field.IF_MATCH.getBit()) != 0) {
-            fields.putParameter(Field.IF_MATCH.getName(), decodeVersion(head.ifMatch()), parameterMask);
+        if (head.ifMatch() != null && parameterFields.contains(Field.IF_MATCH)) {
+            fields.putParameter(Field.IF_MATCH.getName(), decodeVersion(head.ifMatch()), parameterFields);
         }
-        fields.putQuery(request.query(), keyInHeader ? parameterMask & ~Field.KEY.getBit() : parameterMask);
+        fields.putQuery(request.query(), keyInHeader ? parameterFields.without(Field.KEY) : parameterFields);
         return fields;
     }
 

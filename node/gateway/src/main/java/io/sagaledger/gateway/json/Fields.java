@@ -7,6 +7,7 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.RequestFields;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -46,7 +47,11 @@ public final class Fields implements RequestFields {
     private final String[] texts = new String[ALL_FIELDS.length];
     private final int shardCount;
     private byte[] input = {};
-    private long presentMask;
+
+    /** The present fields, like the masks of a {@link FieldSet}. */
+    private long presentLowBits;
+
+    private long presentHighBits;
     private boolean keyFromHeader;
 
     /** The elements of the one field that may be an array. */
@@ -59,7 +64,8 @@ public final class Fields implements RequestFields {
     }
 
     public void clear() {
-        presentMask = 0;
+        presentLowBits = 0;
+        presentHighBits = 0;
         keyFromHeader = false;
     }
 
@@ -70,7 +76,7 @@ public final class Fields implements RequestFields {
 
     @Override
     public boolean isPresent(Field field) {
-        return (presentMask & field.getBit()) != 0;
+        return ((presentLowBits & field.getLowBit()) | (presentHighBits & field.getHighBit())) != 0;
     }
 
     /** Adds the key as the {@code Idempotency-Key} header spells it. */
@@ -103,7 +109,8 @@ public final class Fields implements RequestFields {
         if (isPresent(field)) {
             throw createViolation(field, "occurs more than once");
         }
-        presentMask |= field.getBit();
+        presentLowBits |= field.getLowBit();
+        presentHighBits |= field.getHighBit();
         types[field.ordinal()] = (byte) type.ordinal();
         numbers[field.ordinal()] = number;
     }
@@ -119,14 +126,14 @@ public final class Fields implements RequestFields {
     }
 
     @Override
-    public <T> List<T> parseObjects(Field field, long allowedMask, Function<RequestFields, T> parser) {
+    public <T> List<T> parseObjects(Field field, FieldSet allowedFields, Function<RequestFields, T> parser) {
         if (getType(field) != ValueType.ARRAY) {
             throw createViolation(field, "must be an array of objects");
         }
         List<T> values = new ArrayList<>();
         for (Fields element : elements) {
             try {
-                element.checkAllowed(allowedMask);
+                element.checkAllowed(allowedFields);
                 values.add(parser.apply(element));
             } catch (ApiException violation) {
                 throw violation.toElementViolation(field, values.size());
@@ -178,22 +185,26 @@ public final class Fields implements RequestFields {
     }
 
     /** Adds a path, query or header value. An empty value counts as absent. */
-    public void putParameter(String name, String value, long allowedMask) {
+    public void putParameter(String name, String value, FieldSet allowedFields) {
         Field field = Field.findByName(name);
-        if (field == null || (allowedMask & field.getBit()) == 0) {
+        if (field == null || !allowedFields.contains(field)) {
             throw ApiException.ofInvalidField(name, "is not a parameter of this operation");
         }
         putText(field, value.isEmpty() ? ValueType.NULL : ValueType.PARAMETER, value);
     }
 
-    public void putQuery(Map<String, List<String>> query, long allowedMask) {
-        query.forEach((name, values) -> values.forEach(value -> putParameter(name, value, allowedMask)));
+    public void putQuery(Map<String, List<String>> query, FieldSet allowedFields) {
+        query.forEach((name, values) -> values.forEach(value -> putParameter(name, value, allowedFields)));
     }
 
-    public void checkAllowed(long allowedMask) {
-        long unknownMask = presentMask & ~allowedMask;
-        if (unknownMask != 0) {
-            throw createUnknownFieldViolation(ALL_FIELDS[Long.numberOfTrailingZeros(unknownMask)].getName());
+    public void checkAllowed(FieldSet allowedFields) {
+        if (((presentLowBits & ~allowedFields.lowBits()) | (presentHighBits & ~allowedFields.highBits())) == 0) {
+            return;
+        }
+        for (Field field : ALL_FIELDS) {
+            if (isPresent(field) && !allowedFields.contains(field)) {
+                throw createUnknownFieldViolation(field.getName());
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One route of an operation in {@link Operations}. */
-public record Operation(OperationSpec<?> spec, ApiRoute route) {
+public record Operation(OperationSpec<?> spec, ApiRoute route, FieldSet batchLineFields) {
     /** The only batch operation without a request to a shard. */
     public static final String ACKNOWLEDGE_MESSAGES = "acknowledge_messages";
 
@@ -44,6 +45,10 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
 
     private static final Operation FIND_TRANSFER =
             new Operation(FindTransfer.SPEC, FindTransfer.SPEC.routes().getFirst());
+
+    public Operation(OperationSpec<?> spec, ApiRoute route) {
+        this(spec, route, route.parameterFields().union(route.bodyFields()).with(Field.OP));
+    }
 
     public static Operation getByBatchName(String name) {
         return getBatchOperation(BATCH_NAME_INDEX.findIndex(name));
@@ -69,7 +74,7 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
         if (operation.hasType(GetTransfer.class) && !fields.hasValue(Field.ID)) {
             operation = FIND_TRANSFER;
         }
-        fields.checkAllowed(Field.OP.getBit() | operation.route.parameterMask() | operation.route.bodyMask());
+        fields.checkAllowed(operation.batchLineFields);
         return operation;
     }
 

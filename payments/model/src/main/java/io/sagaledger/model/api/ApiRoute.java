@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record ApiRoute(
         @Nullable String batchName,
         String methodAndPath,
-        long parameterMask,
-        long bodyMask,
+        FieldSet parameterFields,
+        FieldSet bodyFields,
         ResultShape resultShape,
         Handler handler) {
     /** Validates the fields, which it does not retain, and then submits requests. It refuses by an exception from {@code fields}. */

@@ -74,8 +74,9 @@ public enum Field {
             Arrays.stream(values()).collect(Collectors.toMap(Field::getName, field -> field));
 
     static {
-        if (values().length > Long.SIZE) {
-            throw new IllegalStateException("fieldCount=%d exceeds the 64 bits of a mask".formatted(values().length));
+        if (values().length > FieldSet.MAX_FIELD_COUNT) {
+            throw new IllegalStateException("fieldCount=%d exceeds the %d bits of a FieldSet"
+                    .formatted(values().length, FieldSet.MAX_FIELD_COUNT));
         }
     }
 
@@ -105,12 +106,14 @@ public enum Field {
         return externalName;
     }
 
-    public long getBit() {
-        return 1L << ordinal();
+    /** Returns this field's bit in {@link FieldSet#lowBits}, or 0. */
+    public long getLowBit() {
+        return ordinal() < Long.SIZE ? 1L << ordinal() : 0;
     }
 
-    public static long toMask(Field... fields) {
-        return Arrays.stream(fields).mapToLong(Field::getBit).reduce(0, (left, right) -> left | right);
+    /** Returns this field's bit in {@link FieldSet#highBits}, or 0. */
+    public long getHighBit() {
+        return ordinal() < Long.SIZE ? 0 : 1L << (ordinal() - Long.SIZE);
     }
 
     public static @Nullable Field findByName(String name) {

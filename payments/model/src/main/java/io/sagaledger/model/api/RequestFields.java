@@ -40,8 +40,8 @@ public interface RequestFields {
     /** Returns the optional {@code metadata}. */
     Metadata getMetadata();
 
-    /** Parses each element of a required array of objects, whose fields must be in {@code allowedMask}. */
-    <T> List<T> parseObjects(Field field, long allowedMask, Function<RequestFields, T> parser);
+    /** Parses each element of a required array of objects, whose fields must be in {@code allowedFields}. */
+    <T> List<T> parseObjects(Field field, FieldSet allowedFields, Function<RequestFields, T> parser);
 
     /** Returns the required idempotency key in the syntax of the header. */
     String getKeySpelling();

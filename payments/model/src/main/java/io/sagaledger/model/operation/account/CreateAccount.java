@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -35,8 +36,8 @@ public record CreateAccount(
             List.of(new ApiRoute(
                     "create_account",
                     "POST /v1/accounts",
-                    Field.toMask(),
-                    Field.toMask(
+                    FieldSet.EMPTY,
+                    FieldSet.of(
                             Field.ID,
                             Field.CURRENCY,
                             Field.PARTICIPANT,

@@ -7,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -38,8 +39,8 @@ public record GetAccount(long account, boolean confirmed) implements Request.For
             List.of(new ApiRoute(
                     "get_account",
                     "GET /v1/accounts/{id}",
-                    Field.toMask(Field.ID, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.ACCOUNT,
                     RowHandler.copyParsed(GetAccount::parseFields))));
 

@@ -7,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -36,8 +37,8 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
             List.of(new ApiRoute(
                     "list_accounts",
                     "GET /v1/accounts",
-                    Field.toMask(Field.IDS, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.IDS, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.ACCOUNT_LIST,
                     GetAccounts::executeRoute)));
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -29,8 +30,8 @@ public record GetPositions(@Nullable String participant) implements Request.Part
             List.of(new ApiRoute(
                     "get_positions",
                     "GET /v1/positions",
-                    Field.toMask(Field.PARTICIPANT),
-                    Field.toMask(),
+                    FieldSet.of(Field.PARTICIPANT),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ApiRoute.submitParsed(fields -> new GetPositions(FieldParsers.parseOptionalParticipant(fields))))));
 

@@ -4,7 +4,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
-import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -27,8 +27,8 @@ public record GetUsage() implements Request.ParticipantReport {
             List.of(new ApiRoute(
                     "get_usage",
                     "GET /v1/usage",
-                    Field.toMask(),
-                    Field.toMask(),
+                    FieldSet.EMPTY,
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ApiRoute.submitParsed(_ -> new GetUsage()))));
 

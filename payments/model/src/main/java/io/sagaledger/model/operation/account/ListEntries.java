@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -35,8 +36,8 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
             List.of(new ApiRoute(
                     "list_entries",
                     "GET /v1/accounts/{id}/entries",
-                    Field.toMask(Field.ID, Field.LIMIT, Field.CURSOR, Field.FROM, Field.TO, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID, Field.LIMIT, Field.CURSOR, Field.FROM, Field.TO, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.ENTRY_PAGE,
                     ListEntries::executeRoute)));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -39,8 +40,8 @@ public record UpdateAccount(
             List.of(new ApiRoute(
                     "update_account",
                     "PATCH /v1/accounts/{id}",
-                    Field.toMask(Field.ID, Field.KEY, Field.IF_MATCH),
-                    Field.toMask(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY),
+                    FieldSet.of(Field.ID, Field.KEY, Field.IF_MATCH),
+                    FieldSet.of(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY),
                     ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(UpdateAccount::parseFields))));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -32,8 +33,8 @@ public record Withdraw(long account, String key, long amount) implements Request
             List.of(new ApiRoute(
                     "withdraw",
                     "POST /v1/accounts/{id}/withdrawals",
-                    Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT),
+                    FieldSet.of(Field.ID, Field.KEY),
+                    FieldSet.of(Field.AMOUNT),
                     ResultShape.NEW_TRANSFER,
                     ApiRoute.submitParsed(Withdraw::parseFields))));
 

@@ -5,6 +5,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -27,8 +28,8 @@ public record ListAuditLog(int shard, long offset, int limit) implements Request
             List.of(new ApiRoute(
                     "list_audit_log",
                     "GET /v1/audit-log",
-                    Field.toMask(Field.LIMIT, Field.CURSOR),
-                    Field.toMask(),
+                    FieldSet.of(Field.LIMIT, Field.CURSOR),
+                    FieldSet.EMPTY,
                     ResultShape.AUDIT_LOG_PAGE,
                     (fields, call) -> new AuditLogCall(fields, call).buildPage())));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -43,8 +44,8 @@ public record BookSettlement(String name, String key, String currency, int windo
             List.of(new ApiRoute(
                     "book_settlement",
                     "POST " + PATH,
-                    Field.toMask(Field.NAME, Field.KEY),
-                    Field.toMask(Field.CURRENCY, Field.WINDOW, Field.AMOUNT),
+                    FieldSet.of(Field.NAME, Field.KEY),
+                    FieldSet.of(Field.CURRENCY, Field.WINDOW, Field.AMOUNT),
                     ResultShape.STORED_OBJECT,
                     BookSettlement::executeRoute)));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -35,16 +36,16 @@ public record GetExposures(@Nullable String participant) implements Request.Part
                     new ApiRoute(
                             "list_caps",
                             "GET /v1/caps",
-                            Field.toMask(Field.PARTICIPANT),
-                            Field.toMask(),
+                            FieldSet.of(Field.PARTICIPANT),
+                            FieldSet.EMPTY,
                             ResultShape.REPORT,
                             ApiRoute.submitParsed(
                                     fields -> new GetExposures(FieldParsers.parseOptionalParticipant(fields)))),
                     new ApiRoute(
                             "get_cap",
                             "GET " + PutCap.PATH,
-                            Field.toMask(Field.NAME, Field.CURRENCY),
-                            Field.toMask(),
+                            FieldSet.of(Field.NAME, Field.CURRENCY),
+                            FieldSet.EMPTY,
                             ResultShape.REPORT,
                             GetExposures::readCap)));
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -30,8 +31,8 @@ public record ListSettlements(String name, int limit, long skippedCount) impleme
             List.of(new ApiRoute(
                     "list_settlements",
                     "GET " + BookSettlement.PATH,
-                    Field.toMask(Field.NAME, Field.LIMIT, Field.CURSOR),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME, Field.LIMIT, Field.CURSOR),
+                    FieldSet.EMPTY,
                     ResultShape.ENTRY_PAGE,
                     ApiRoute.submitParsed(fields -> new ListSettlements(
                             FieldParsers.parseParticipantName(fields, Field.NAME),

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -43,16 +44,16 @@ public record PutCap(String name, String currency, @Nullable Long amount)
                     new ApiRoute(
                             "put_cap",
                             "PUT " + PATH,
-                            Field.toMask(Field.NAME, Field.CURRENCY, Field.KEY),
-                            Field.toMask(Field.AMOUNT),
+                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY),
+                            FieldSet.of(Field.AMOUNT),
                             ResultShape.STORED_OBJECT,
                             (fields, call) -> executeRoute(
                                     fields, call, fields.getInteger(Field.AMOUNT, 0, RequestFields.MAX_INTEGER))),
                     new ApiRoute(
                             "delete_cap",
                             "DELETE " + PATH,
-                            Field.toMask(Field.NAME, Field.CURRENCY, Field.KEY),
-                            Field.toMask(),
+                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY),
+                            FieldSet.EMPTY,
                             ResultShape.STORED_OBJECT,
                             (fields, call) -> executeRoute(fields, call, null))));
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -29,8 +30,8 @@ public record GetAudit(boolean deep) implements Request.CutQuery {
             List.of(new ApiRoute(
                     null,
                     "GET /v1/audit",
-                    Field.toMask(Field.DEEP),
-                    Field.toMask(),
+                    FieldSet.of(Field.DEEP),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ApiRoute.submitParsed(GetAudit::parseFields))));
 

@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
-import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -28,8 +28,8 @@ public record GetStatus() implements Request {
             List.of(new ApiRoute(
                     null,
                     "GET /v1/status",
-                    Field.toMask(),
-                    Field.toMask(),
+                    FieldSet.EMPTY,
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ApiRoute.submitParsed(_ -> new GetStatus()))));
 

@@ -7,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -30,8 +31,8 @@ public record GetAccruedFees(String currency) implements Request.CutQuery {
             List.of(new ApiRoute(
                     "get_accrued_fees",
                     "GET /v1/fees/{currency}/accrued",
-                    Field.toMask(Field.CURRENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.CURRENCY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(GetAccruedFees::parseFields))));
 

@@ -10,6 +10,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -33,8 +34,8 @@ public record SweepFees(long account, String key, String currency) implements Re
             List.of(new ApiRoute(
                     "sweep_fees",
                     "POST /v1/fees/{currency}/sweeps",
-                    Field.toMask(Field.CURRENCY, Field.KEY),
-                    Field.toMask(Field.ACCOUNT),
+                    FieldSet.of(Field.CURRENCY, Field.KEY),
+                    FieldSet.of(Field.ACCOUNT),
                     ResultShape.NEW_TRANSFER,
                     ApiRoute.submitParsed(SweepFees::parseFields))));
 

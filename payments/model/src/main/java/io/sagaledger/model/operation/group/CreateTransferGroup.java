@@ -15,6 +15,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -53,15 +54,15 @@ public record CreateTransferGroup(
             List.of(new ApiRoute(
                     "create_transfer_group",
                     "POST /v1/transfer-groups",
-                    Field.toMask(Field.KEY, Field.WAIT),
-                    Field.toMask(Field.LEGS, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA),
+                    FieldSet.of(Field.KEY, Field.WAIT),
+                    FieldSet.of(Field.LEGS, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA),
                     ResultShape.TRANSFER_GROUP,
                     CreateTransferGroup::executeRoute)));
 
-    private static final long LEG_MASK = Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY);
+    private static final FieldSet LEG_FIELDS = FieldSet.of(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY);
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        List<GroupCall.RequestedLeg> legs = fields.parseObjects(Field.LEGS, LEG_MASK, CreateTransferGroup::parseLeg);
+        List<GroupCall.RequestedLeg> legs = fields.parseObjects(Field.LEGS, LEG_FIELDS, CreateTransferGroup::parseLeg);
         if (legs.size() < MIN_LEG_COUNT) {
             throw fields.createInvalidField(Field.LEGS, "must have at least " + MIN_LEG_COUNT + " elements");
         }

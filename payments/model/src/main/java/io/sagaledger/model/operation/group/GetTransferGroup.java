@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -37,8 +38,8 @@ public record GetTransferGroup(TransferId id, boolean waitForOutcome, boolean co
             List.of(new ApiRoute(
                     "get_transfer_group",
                     "GET /v1/transfer-groups/{id}",
-                    Field.toMask(Field.ID, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.TRANSFER_GROUP,
                     GetTransferGroup::executeRoute)));
 

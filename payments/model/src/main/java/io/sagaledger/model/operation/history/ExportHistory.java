@@ -15,6 +15,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -103,9 +104,9 @@ public record ExportHistory(
         return new ApiRoute(
                 "export_" + name,
                 "GET /v1/export/" + name,
-                Field.toMask(Field.SHARD, Field.TO, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR)
-                        | Field.toMask(extraParameters),
-                Field.toMask(),
+                FieldSet.of(Field.SHARD, Field.TO, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR)
+                        .with(extraParameters),
+                FieldSet.EMPTY,
                 ResultShape.EXPORT_PAGE,
                 (fields, call) ->
                         parseFields(fields, content).readPage(call, fields.getBooleanOrDefault(Field.DETAILS, false)));

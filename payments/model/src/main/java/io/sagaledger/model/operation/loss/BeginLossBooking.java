@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -29,8 +30,8 @@ public record BeginLossBooking(TransferId id, long account, String currency) imp
             List.of(new ApiRoute(
                     "resolve_loss",
                     "POST /v1/losses/{id}/resolve",
-                    Field.toMask(Field.ID),
-                    Field.toMask(Field.ACCOUNT),
+                    FieldSet.of(Field.ID),
+                    FieldSet.of(Field.ACCOUNT),
                     ResultShape.STORED_OBJECT,
                     LossResolutionCall::executeRoute)));
 

@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -32,8 +33,8 @@ public record ListLosses(int shard, long firstSequence, int limit, boolean confi
             List.of(new ApiRoute(
                     "list_losses",
                     "GET /v1/losses",
-                    Field.toMask(Field.LIMIT, Field.CURSOR),
-                    Field.toMask(),
+                    FieldSet.of(Field.LIMIT, Field.CURSOR),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     ListLosses::executeRoute)));
 

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -39,8 +40,8 @@ public record CreateOperatorToken(String name, OperatorRole role, String tokenHa
             List.of(new ApiRoute(
                     "create_operator_token",
                     "POST /v1/operators/{name}/tokens",
-                    Field.toMask(Field.NAME),
-                    Field.toMask(Field.ROLE),
+                    FieldSet.of(Field.NAME),
+                    FieldSet.of(Field.ROLE),
                     ResultShape.STORED_OBJECT,
                     CreateOperatorToken::executeRoute)));
 

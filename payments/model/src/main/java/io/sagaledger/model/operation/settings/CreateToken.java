@@ -12,6 +12,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -40,8 +41,8 @@ public record CreateToken(String participant, String tokenHash) implements Reque
             List.of(new ApiRoute(
                     "create_token",
                     "POST /v1/participants/{name}/tokens",
-                    Field.toMask(Field.NAME),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     CreateToken::executeRoute)));
 

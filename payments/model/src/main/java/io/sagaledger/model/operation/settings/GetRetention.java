@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -34,8 +35,8 @@ public record GetRetention(boolean confirmed) implements Request {
             List.of(new ApiRoute(
                     "get_retention",
                     "GET /v1/retention",
-                    Field.toMask(Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     GetRetention::executeRoute)));
 

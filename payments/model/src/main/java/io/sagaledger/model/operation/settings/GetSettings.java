@@ -10,6 +10,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -48,8 +49,8 @@ public record GetSettings(boolean confirmed, long knownVersion) implements Reque
         return new ApiRoute(
                 null,
                 "GET " + path,
-                Field.toMask(Field.CONSISTENCY),
-                Field.toMask(),
+                FieldSet.of(Field.CONSISTENCY),
+                FieldSet.EMPTY,
                 ResultShape.REPORT,
                 (fields, call) -> executeRoute(fields, call, viewFactory));
     }

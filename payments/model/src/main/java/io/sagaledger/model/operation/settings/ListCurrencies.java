@@ -7,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -31,8 +32,8 @@ public record ListCurrencies(boolean confirmed) implements Request {
             List.of(new ApiRoute(
                     "list_currencies",
                     "GET /v1/currencies",
-                    Field.toMask(Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ListCurrencies::executeRoute)));
 

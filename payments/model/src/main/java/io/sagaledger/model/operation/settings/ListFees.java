@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -32,8 +33,8 @@ public record ListFees(boolean confirmed) implements Request {
             List.of(new ApiRoute(
                     null,
                     "GET /v1/fees",
-                    Field.toMask(Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ListFees::executeRoute)));
 

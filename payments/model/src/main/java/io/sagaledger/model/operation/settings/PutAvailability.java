@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -33,8 +34,8 @@ public record PutAvailability(String name, boolean available) implements Request
             List.of(new ApiRoute(
                     "put_availability",
                     "PUT /v1/participants/{name}/availability",
-                    Field.toMask(Field.NAME, Field.KEY),
-                    Field.toMask(Field.AVAILABLE),
+                    FieldSet.of(Field.NAME, Field.KEY),
+                    FieldSet.of(Field.AVAILABLE),
                     ResultShape.STORED_OBJECT,
                     PutAvailability::executeRoute)));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -35,8 +36,8 @@ public record PutFee(String currency, Settings.FeeSchedule schedule)
             List.of(new ApiRoute(
                     "put_fee",
                     "PUT /v1/fees/{currency}",
-                    Field.toMask(Field.CURRENCY, Field.KEY),
-                    Field.toMask(Field.FIXED, Field.BASIS_POINTS),
+                    FieldSet.of(Field.CURRENCY, Field.KEY),
+                    FieldSet.of(Field.FIXED, Field.BASIS_POINTS),
                     ResultShape.STORED_OBJECT,
                     PutFee::executeRoute)));
 

@@ -17,6 +17,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -92,8 +93,8 @@ public record PutParticipant(
         return new ApiRoute(
                 operation,
                 method + " /v1/participants/{name}",
-                Field.toMask(Field.NAME, Field.KEY),
-                Field.toMask(
+                FieldSet.of(Field.NAME, Field.KEY),
+                FieldSet.of(
                         Field.APPROVAL_URL,
                         Field.CREDIT_APPROVAL_URL,
                         Field.DELIVERY,

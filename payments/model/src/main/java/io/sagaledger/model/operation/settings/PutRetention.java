@@ -10,6 +10,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -51,8 +52,8 @@ public record PutRetention(
             List.of(new ApiRoute(
                     "put_retention",
                     "PUT /v1/retention",
-                    Field.toMask(Field.KEY),
-                    Field.toMask(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL),
+                    FieldSet.of(Field.KEY),
+                    FieldSet.of(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL),
                     ResultShape.STORED_OBJECT,
                     PutRetention::executeRoute)));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -41,8 +42,8 @@ public record RegisterCurrency(String currency, boolean registered)
         return new ApiRoute(
                 batchName,
                 method + " /v1/currencies/{currency}",
-                Field.toMask(Field.CURRENCY, Field.KEY),
-                Field.toMask(),
+                FieldSet.of(Field.CURRENCY, Field.KEY),
+                FieldSet.EMPTY,
                 ResultShape.STORED_OBJECT,
                 (fields, call) -> executeRoute(fields, call, registered));
     }

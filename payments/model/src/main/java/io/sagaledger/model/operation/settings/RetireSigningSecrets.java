@@ -10,6 +10,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -36,8 +37,8 @@ public record RetireSigningSecrets(String name) implements Request.SettingsWrite
             List.of(new ApiRoute(
                     "retire_signing_secrets",
                     "DELETE /v1/participants/{name}/signing-secret/previous",
-                    Field.toMask(Field.NAME, Field.KEY),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME, Field.KEY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RetireSigningSecrets::executeRoute)));
 

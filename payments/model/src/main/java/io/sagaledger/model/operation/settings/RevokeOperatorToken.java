@@ -13,6 +13,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -39,8 +40,8 @@ public record RevokeOperatorToken(String name, int tokenId) implements Request.S
             List.of(new ApiRoute(
                     "revoke_operator_token",
                     "DELETE /v1/operators/{name}/tokens/{id}",
-                    Field.toMask(Field.NAME, Field.ID),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME, Field.ID),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RevokeOperatorToken::executeRoute)));
 

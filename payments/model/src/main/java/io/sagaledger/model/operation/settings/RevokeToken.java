@@ -12,6 +12,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -42,8 +43,8 @@ public record RevokeToken(String participant, int tokenId) implements Request.Se
             List.of(new ApiRoute(
                     null,
                     "DELETE /v1/participants/{name}/tokens/{id}",
-                    Field.toMask(Field.NAME, Field.ID),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME, Field.ID),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RevokeToken::executeRoute)));
 

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -39,8 +40,8 @@ public record RotateSigningSecret(String name, String signingSecret)
             List.of(new ApiRoute(
                     "rotate_signing_secret",
                     "POST /v1/participants/{name}/signing-secret",
-                    Field.toMask(Field.NAME, Field.KEY),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME, Field.KEY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RotateSigningSecret::executeRoute)));
 

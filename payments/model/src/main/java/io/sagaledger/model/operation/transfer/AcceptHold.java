@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -38,8 +39,8 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
             List.of(new ApiRoute(
                     "accept_transfer",
                     "POST /v1/transfers/{id}/accept",
-                    Field.toMask(Field.ID),
-                    Field.toMask(Field.AMOUNT),
+                    FieldSet.of(Field.ID),
+                    FieldSet.of(Field.AMOUNT),
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(AcceptHold::parseFields))));
 

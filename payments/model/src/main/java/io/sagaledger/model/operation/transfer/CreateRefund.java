@@ -9,6 +9,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -44,8 +45,8 @@ public record CreateRefund(
             List.of(new ApiRoute(
                     "create_refund",
                     "POST /v1/transfers/{id}/refunds",
-                    Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT, Field.REASON_CODE, Field.TIMEOUT_MS),
+                    FieldSet.of(Field.ID, Field.KEY),
+                    FieldSet.of(Field.AMOUNT, Field.REASON_CODE, Field.TIMEOUT_MS),
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 

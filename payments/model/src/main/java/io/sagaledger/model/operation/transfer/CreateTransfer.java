@@ -17,6 +17,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RequestFormat;
@@ -72,7 +73,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     private static final int TAIL_FLAGS =
             KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG;
 
-    private static final long BODY_MASK = Field.toMask(
+    private static final FieldSet BODY_FIELDS = FieldSet.of(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
 
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
@@ -88,15 +89,15 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                     new ApiRoute(
                             "create_transfer",
                             "POST /v1/transfers",
-                            Field.toMask(Field.KEY, Field.WAIT),
-                            BODY_MASK,
+                            FieldSet.of(Field.KEY, Field.WAIT),
+                            BODY_FIELDS,
                             ResultShape.NEW_TRANSFER,
                             createHandler(false)),
                     new ApiRoute(
                             "create_hold",
                             "POST /v1/holds",
-                            Field.toMask(Field.KEY, Field.WAIT),
-                            BODY_MASK | Field.VOIDABLE.getBit(),
+                            FieldSet.of(Field.KEY, Field.WAIT),
+                            BODY_FIELDS.with(Field.VOIDABLE),
                             ResultShape.NEW_TRANSFER,
                             createHandler(true))));
     public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;

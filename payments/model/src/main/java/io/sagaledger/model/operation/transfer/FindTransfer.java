@@ -11,6 +11,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -47,8 +48,8 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
             List.of(new ApiRoute(
                     null,
                     "GET /v1/transfers",
-                    Field.toMask(Field.PAYER, Field.KEY, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.PAYER, Field.KEY, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(FindTransfer::parseFields))));
 

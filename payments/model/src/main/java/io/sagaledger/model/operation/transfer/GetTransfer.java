@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -49,8 +50,8 @@ public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefun
             List.of(new ApiRoute(
                     "get_transfer",
                     "GET /v1/transfers/{id}",
-                    Field.toMask(Field.ID, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(GetTransfer::parseFields))));
 

@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -50,8 +51,8 @@ public record ListHolds(
             List.of(new ApiRoute(
                     "list_holds",
                     "GET /v1/holds",
-                    Field.toMask(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.HOLD_PAGE,
                     ListHolds::executeRoute)));
 

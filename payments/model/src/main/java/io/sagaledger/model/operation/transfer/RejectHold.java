@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -34,8 +35,8 @@ public record RejectHold(TransferId id, @Nullable String reasonCode) implements 
             List.of(new ApiRoute(
                     "reject_transfer",
                     "POST /v1/transfers/{id}/reject",
-                    Field.toMask(Field.ID),
-                    Field.toMask(Field.REASON_CODE),
+                    FieldSet.of(Field.ID),
+                    FieldSet.of(Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(RejectHold::parseFields))));
 

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -35,8 +36,8 @@ public record ReleaseHolds(int shard, String participant, int firstSlot)
             List.of(new ApiRoute(
                     "release_holds",
                     "POST /v1/participants/{name}/holds/release",
-                    Field.toMask(Field.NAME),
-                    Field.toMask(),
+                    FieldSet.of(Field.NAME),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     ReleaseHolds::executeRoute)));
 

@@ -10,6 +10,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -51,8 +52,8 @@ public record SearchKey(
             List.of(new ApiRoute(
                     "search_key",
                     "GET /v1/key-search",
-                    Field.toMask(Field.KEY, Field.PARTICIPANT, Field.CURSOR, Field.CONSISTENCY),
-                    Field.toMask(),
+                    FieldSet.of(Field.KEY, Field.PARTICIPANT, Field.CURSOR, Field.CONSISTENCY),
+                    FieldSet.EMPTY,
                     ResultShape.KEY_MATCH_PAGE,
                     SearchKey::executeRoute)));
 

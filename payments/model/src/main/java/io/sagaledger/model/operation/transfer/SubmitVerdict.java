@@ -11,6 +11,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -55,8 +56,8 @@ public record SubmitVerdict(
             List.of(new ApiRoute(
                     "submit_verdict",
                     "POST /v1/transfers/{id}/verdict",
-                    Field.toMask(Field.ID),
-                    Field.toMask(Field.APPROVED, Field.EPOCH, Field.TYPE, Field.REASON_CODE),
+                    FieldSet.of(Field.ID),
+                    FieldSet.of(Field.APPROVED, Field.EPOCH, Field.TYPE, Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(SubmitVerdict::parseFields))));
 

@@ -8,6 +8,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -31,8 +32,8 @@ public record VoidHold(TransferId id) implements Request.ForTransfer {
             List.of(new ApiRoute(
                     "void_transfer",
                     "POST /v1/transfers/{id}/void",
-                    Field.toMask(Field.ID),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID),
+                    FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(VoidHold::parseFields))));
 

@@ -5,6 +5,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -29,8 +30,8 @@ public record CloseWindow(int window) implements Request {
             List.of(new ApiRoute(
                     "close_window",
                     "POST /v1/windows/{id}/close",
-                    Field.toMask(Field.ID),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     CloseWindow::executeRoute)));
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -31,8 +32,8 @@ public record GetWindow(int window, @Nullable String participant) implements Req
             List.of(new ApiRoute(
                     "get_window",
                     "GET /v1/windows/{id}",
-                    Field.toMask(Field.ID, Field.PARTICIPANT),
-                    Field.toMask(),
+                    FieldSet.of(Field.ID, Field.PARTICIPANT),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     GetWindow::executeRoute)));
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
@@ -30,8 +31,8 @@ public record ListWindows(long newestWindow, int limit) implements Request {
             List.of(new ApiRoute(
                     "list_windows",
                     "GET /v1/windows",
-                    Field.toMask(Field.LIMIT, Field.CURSOR),
-                    Field.toMask(),
+                    FieldSet.of(Field.LIMIT, Field.CURSOR),
+                    FieldSet.EMPTY,
                     ResultShape.REPORT,
                     ApiRoute.submitParsed(fields -> new ListWindows(
                             FieldParsers.parsePageCursor(fields),
