@@ -17,29 +17,43 @@ public record TransferAttributes(
         @Nullable String refundReasonCode,
         @Nullable String decisionReasonCode,
         boolean voidable,
-        @Nullable GroupMembership group) {
-    public static final TransferAttributes NONE = new TransferAttributes(Metadata.EMPTY, null, null, false, null);
+        @Nullable GroupMembership group,
+        PartyAliases aliases) {
+    public static final TransferAttributes NONE =
+            new TransferAttributes(Metadata.EMPTY, null, null, false, null, PartyAliases.NONE);
 
     private static final int METADATA_FLAG = 1;
     private static final int REFUND_REASON_CODE_FLAG = 2;
     private static final int DECISION_REASON_CODE_FLAG = 4;
     private static final int VOIDABLE_FLAG = 8;
     private static final int GROUP_FLAG = 16;
+    private static final int PAYER_ALIAS_FLAG = 128;
+    private static final int PAYEE_ALIAS_FLAG = 256;
 
     public static TransferAttributes of(Metadata metadata, boolean voidable) {
-        return metadata.isEmpty() && !voidable ? NONE : new TransferAttributes(metadata, null, null, voidable, null);
+        return metadata.isEmpty() && !voidable
+                ? NONE
+                : new TransferAttributes(metadata, null, null, voidable, null, PartyAliases.NONE);
     }
 
     public static TransferAttributes ofRefund(@Nullable String reasonCode) {
-        return reasonCode == null ? NONE : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false, null);
+        return reasonCode == null
+                ? NONE
+                : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false, null, PartyAliases.NONE);
     }
 
     public TransferAttributes withDecisionReasonCode(String reasonCode) {
-        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable, group);
+        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable, group, aliases);
     }
 
     public TransferAttributes withGroup(GroupMembership newGroup) {
-        return new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, newGroup);
+        return new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases);
+    }
+
+    public TransferAttributes withAliases(PartyAliases newAliases) {
+        return newAliases.equals(aliases)
+                ? this
+                : new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, group, newAliases);
     }
 
     public boolean isEmpty() {
@@ -56,7 +70,9 @@ public record TransferAttributes(
                 | (refundReasonCode == null ? 0 : REFUND_REASON_CODE_FLAG)
                 | (decisionReasonCode == null ? 0 : DECISION_REASON_CODE_FLAG)
                 | (voidable ? VOIDABLE_FLAG : 0)
-                | (group == null ? 0 : GROUP_FLAG);
+                | (group == null ? 0 : GROUP_FLAG)
+                | (aliases.payer() == null ? 0 : PAYER_ALIAS_FLAG)
+                | (aliases.payee() == null ? 0 : PAYEE_ALIAS_FLAG);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -73,6 +89,12 @@ public record TransferAttributes(
         if (group != null) {
             group.writeTo(writer);
         }
+        if (aliases.payer() != null) {
+            aliases.payer().writeTo(writer);
+        }
+        if (aliases.payee() != null) {
+            aliases.payee().writeTo(writer);
+        }
     }
 
     public static TransferAttributes readFrom(ByteReader reader) {
@@ -85,6 +107,9 @@ public record TransferAttributes(
                 (flags & REFUND_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
                 (flags & DECISION_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
                 (flags & VOIDABLE_FLAG) != 0,
-                (flags & GROUP_FLAG) == 0 ? null : GroupMembership.readFrom(reader));
+                (flags & GROUP_FLAG) == 0 ? null : GroupMembership.readFrom(reader),
+                PartyAliases.of(
+                        (flags & PAYER_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader),
+                        (flags & PAYEE_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader)));
     }
 }
