@@ -1900,6 +1900,7 @@ components:
             - payee_declined
             - group_failed
             - capacity_exceeded
+            - duplicate_transaction
             - lost_in_recovery
             - net_debit_cap_exceeded
             - issuance_limit_exceeded
@@ -2630,6 +2631,7 @@ components:
             - stale_epoch
             - conflict
             - cursor_expired
+            - deadline_passed
             - precondition_failed
             - cap_not_found
             - net_debit_cap_exceeded

@@ -43,6 +43,7 @@ public final class ReasonCodes {
             case GROUP_FAILED, CAPACITY_EXCEEDED -> "ED05";
             case LOST_IN_RECOVERY -> "AB04";
             case NET_DEBIT_CAP_EXCEEDED -> "AM23";
+            case DUPLICATE_TRANSACTION -> "AM05";
         };
         return new StatusReason(code, toApiName(reason));
     }
@@ -73,6 +74,7 @@ public final class ReasonCodes {
             case TRANSFER_NOT_FOUND -> createRejection(payment, "AG09", error);
             case PARTICIPANT_NOT_FOUND -> createRejection(payment, INVALID_BIC, error);
             case IDEMPOTENCY_KEY_REUSED -> createRejection(payment, "AM05", error);
+            case DEADLINE_PASSED -> createRejection(payment, "AB03", error);
             case INVALID_STATE,
                     CONFLICT,
                     STALE_EPOCH,

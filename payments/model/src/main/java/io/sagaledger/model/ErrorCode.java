@@ -33,6 +33,8 @@ public enum ErrorCode implements Coded {
     CAPACITY_EXCEEDED(17, 429),
     CAP_NOT_FOUND(40, 404),
     NET_DEBIT_CAP_EXCEEDED(41, 409),
+    /** The attempt has no effect, ever. It reached its shard at or after its {@code deadline}. */
+    DEADLINE_PASSED(50, 409),
     PRECONDITION_FAILED(18, 412);
 
     public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);

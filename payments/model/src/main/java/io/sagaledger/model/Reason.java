@@ -26,7 +26,9 @@ public enum Reason implements Coded {
     /** A shard had no capacity or quota for its part of a group that had already started. */
     CAPACITY_EXCEEDED(17),
     LOST_IN_RECOVERY(18),
-    NET_DEBIT_CAP_EXCEEDED(19);
+    NET_DEBIT_CAP_EXCEEDED(19),
+    /** Another transfer of the payer's participant holds the {@code transaction_id}. */
+    DUPLICATE_TRANSACTION(24);
 
     public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
 

@@ -132,7 +132,11 @@ public sealed interface Response extends MachineResponse, View {
         public static final int UNKNOWN_PARTICIPANT = -1;
 
         public long getTimeoutMillis() {
-            return deadlineMillis - steps.getFirst().timeMillis();
+            return deadlineMillis - getStartMillis();
+        }
+
+        public long getStartMillis() {
+            return steps.getFirst().timeMillis();
         }
 
         public String key() {

@@ -18,42 +18,72 @@ public record TransferAttributes(
         @Nullable String decisionReasonCode,
         boolean voidable,
         @Nullable GroupMembership group,
-        PartyAliases aliases) {
+        PartyAliases aliases,
+        TransactionIdState transactionIdState) {
     public static final TransferAttributes NONE =
-            new TransferAttributes(Metadata.EMPTY, null, null, false, null, PartyAliases.NONE);
+            new TransferAttributes(Metadata.EMPTY, null, null, false, null, PartyAliases.NONE, TransactionIdState.NONE);
 
     private static final int METADATA_FLAG = 1;
     private static final int REFUND_REASON_CODE_FLAG = 2;
     private static final int DECISION_REASON_CODE_FLAG = 4;
     private static final int VOIDABLE_FLAG = 8;
     private static final int GROUP_FLAG = 16;
+    private static final int TRANSACTION_ID_FLAG = 64;
     private static final int PAYER_ALIAS_FLAG = 128;
     private static final int PAYEE_ALIAS_FLAG = 256;
+    private static final int UNCLAIMED_FLAG = 512;
 
     public static TransferAttributes of(Metadata metadata, boolean voidable) {
         return metadata.isEmpty() && !voidable
                 ? NONE
-                : new TransferAttributes(metadata, null, null, voidable, null, PartyAliases.NONE);
+                : new TransferAttributes(
+                        metadata, null, null, voidable, null, PartyAliases.NONE, TransactionIdState.NONE);
     }
 
     public static TransferAttributes ofRefund(@Nullable String reasonCode) {
         return reasonCode == null
                 ? NONE
-                : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false, null, PartyAliases.NONE);
+                : new TransferAttributes(
+                        Metadata.EMPTY, reasonCode, null, false, null, PartyAliases.NONE, TransactionIdState.NONE);
     }
 
     public TransferAttributes withDecisionReasonCode(String reasonCode) {
-        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable, group, aliases);
+        return new TransferAttributes(
+                metadata, refundReasonCode, reasonCode, voidable, group, aliases, transactionIdState);
     }
 
     public TransferAttributes withGroup(GroupMembership newGroup) {
-        return new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases);
+        return new TransferAttributes(
+                metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases, transactionIdState);
     }
 
     public TransferAttributes withAliases(PartyAliases newAliases) {
         return newAliases.equals(aliases)
                 ? this
-                : new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, group, newAliases);
+                : new TransferAttributes(
+                        metadata,
+                        refundReasonCode,
+                        decisionReasonCode,
+                        voidable,
+                        group,
+                        newAliases,
+                        transactionIdState);
+    }
+
+    public TransferAttributes withTransactionIdState(TransactionIdState state) {
+        return state == transactionIdState
+                ? this
+                : new TransferAttributes(
+                        metadata, refundReasonCode, decisionReasonCode, voidable, group, aliases, state);
+    }
+
+    /** Returns whether the transfer's key is its {@code transaction_id}. */
+    public boolean hasTransactionId() {
+        return transactionIdState != TransactionIdState.NONE;
+    }
+
+    public boolean isUnclaimed() {
+        return transactionIdState == TransactionIdState.UNCLAIMED;
     }
 
     public boolean isEmpty() {
@@ -71,6 +101,8 @@ public record TransferAttributes(
                 | (decisionReasonCode == null ? 0 : DECISION_REASON_CODE_FLAG)
                 | (voidable ? VOIDABLE_FLAG : 0)
                 | (group == null ? 0 : GROUP_FLAG)
+                | (hasTransactionId() ? TRANSACTION_ID_FLAG : 0)
+                | (isUnclaimed() ? UNCLAIMED_FLAG : 0)
                 | (aliases.payer() == null ? 0 : PAYER_ALIAS_FLAG)
                 | (aliases.payee() == null ? 0 : PAYEE_ALIAS_FLAG);
     }
@@ -110,6 +142,14 @@ public record TransferAttributes(
                 (flags & GROUP_FLAG) == 0 ? null : GroupMembership.readFrom(reader),
                 PartyAliases.of(
                         (flags & PAYER_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader),
-                        (flags & PAYEE_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader)));
+                        (flags & PAYEE_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader)),
+                toTransactionIdState(flags));
+    }
+
+    private static TransactionIdState toTransactionIdState(int flags) {
+        if ((flags & TRANSACTION_ID_FLAG) == 0) {
+            return TransactionIdState.NONE;
+        }
+        return (flags & UNCLAIMED_FLAG) == 0 ? TransactionIdState.PRESENT : TransactionIdState.UNCLAIMED;
     }
 }

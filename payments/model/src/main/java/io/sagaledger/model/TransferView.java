@@ -55,6 +55,16 @@ public interface TransferView {
         return attributes().getReasonCode();
     }
 
+    default @Nullable String getTransactionId() {
+        return attributes().hasTransactionId() ? packedKey().toString() : null;
+    }
+
+    /** The payee's participant must not take the failure of a possible duplicate for that of the id's original. */
+    default boolean isTransactionIdVisibleTo(Principal principal) {
+        return attributes().hasTransactionId()
+                && (!attributes().isUnclaimed() || state() != TransferState.COMPENSATED || isKeyVisibleTo(principal));
+    }
+
     /** Only the operator sends deposits, withdrawals and fee sweeps, so their keys are its own. */
     default boolean isKeyVisibleTo(Principal principal) {
         return principal.isOperator() || (payer() != 0 && payee() != 0 && principal.canAccess(payerParticipantId()));

@@ -40,6 +40,7 @@ const REASON_DESCRIPTIONS = {
   expired: "The deadline passed without a decision.",
   group_failed: "Another leg of the group failed.",
   capacity_exceeded: "A shard had no capacity or quota for its part of the group.",
+  duplicate_transaction: "Another transfer of the payer's bank has this transaction id.",
   lost_in_recovery: "A forced recovery lost a part of the group.",
   refund_exceeds_captured: "The refunds would have exceeded the amount that was paid.",
   payee_declined: "The payee's bank declined the credit.",

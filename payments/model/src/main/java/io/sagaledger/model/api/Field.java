@@ -68,6 +68,8 @@ public enum Field {
     ROLE,
     LEGS,
     WINDOW,
+    TRANSACTION_ID,
+    DEADLINE,
     ARCHIVE_URL;
 
     private static final Map<String, Field> BY_NAME =

@@ -70,8 +70,15 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     private static final int PAYEE_HINT_FLAG = 64;
 
+    private static final int DEADLINE_FLAG = 256;
+
     private static final int TAIL_FLAGS =
-            KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG;
+            KEY_TEXT_FLAG | REFERENCE_FLAG | CURRENCY_FLAG | ATTRIBUTES_FLAG | PAYEE_HINT_FLAG | DEADLINE_FLAG;
+
+    /** These two are set only by {@link #withClaimChecked}. */
+    private static final int CLAIM_CHECKED_FLAG = 512;
+
+    private static final int DUPLICATE_FLAG = 1024;
 
     private static final FieldSet BODY_FIELDS = FieldSet.of(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
@@ -104,6 +111,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     public static final long MAX_TIMEOUT_MILLIS = 25_000;
     private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
     public static final int MAX_REFERENCE_LENGTH = 255;
 
     /**
@@ -118,15 +126,18 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
             @Nullable String reference,
             @Nullable String currency,
             TransferAttributes attributes,
-            Response.Attestation payeeHint) {
-        static final Options NONE = new Options(null, null, null, TransferAttributes.NONE, Response.Attestation.NONE);
+            Response.Attestation payeeHint,
+            long deadlineMillis) {
+        static final Options NONE =
+                new Options(null, null, null, TransferAttributes.NONE, Response.Attestation.NONE, NO_DEADLINE);
 
         private int getFlags() {
             return (keyText == null ? 0 : KEY_TEXT_FLAG)
                     | (reference == null ? 0 : REFERENCE_FLAG)
                     | (currency == null ? 0 : CURRENCY_FLAG)
                     | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG)
-                    | (payeeHint.isPresent() ? PAYEE_HINT_FLAG : 0);
+                    | (payeeHint.isPresent() ? PAYEE_HINT_FLAG : 0)
+                    | (deadlineMillis == NO_DEADLINE ? 0 : DEADLINE_FLAG);
         }
 
         private void writeTo(ByteWriter tail) {
@@ -146,6 +157,9 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 tail.writeVarLong(payeeHint.participantId());
                 tail.writeVarLong(payeeHint.currencyNumber());
             }
+            if (deadlineMillis != NO_DEADLINE) {
+                tail.writeVarLong(deadlineMillis);
+            }
         }
 
         private static Options readFrom(ByteReader tail, int flags) {
@@ -156,7 +170,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                     (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
                     (flags & PAYEE_HINT_FLAG) == 0
                             ? Response.Attestation.NONE
-                            : Response.Attestation.ofHint(tail.readVarInt(), tail.readVarLong()));
+                            : Response.Attestation.ofHint(tail.readVarInt(), tail.readVarLong()),
+                    (flags & DEADLINE_FLAG) == 0 ? NO_DEADLINE : tail.readVarLong());
         }
     }
 
@@ -197,7 +212,13 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 record,
                 hold,
                 waitForOutcome,
-                new Options(packedKey.text(), reference, null, TransferAttributes.NONE, Response.Attestation.NONE));
+                new Options(
+                        packedKey.text(),
+                        reference,
+                        null,
+                        TransferAttributes.NONE,
+                        Response.Attestation.NONE,
+                        NO_DEADLINE));
     }
 
     private static void setTerms(
@@ -219,15 +240,46 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
+        return withOptions(newCurrency, newAttributes, deadlineMillis());
+    }
+
+    public CreateTransfer withDeadline(long newDeadlineMillis) {
+        return withOptions(currency(), attributes(), newDeadlineMillis);
+    }
+
+    private CreateTransfer withOptions(
+            @Nullable String newCurrency, TransferAttributes newAttributes, long newDeadlineMillis) {
         var copy = new RowRecord(0, ATTESTED_LAYOUT.getColumnCount());
         setTerms(copy, account(), packedKey(), payee(), amount(), timeoutMillis());
         setOptions(
                 copy,
                 hold(),
                 waitForOutcome(),
-                new Options(packedKey().text(), reference(), newCurrency, newAttributes, Response.Attestation.NONE));
+                new Options(
+                        packedKey().text(),
+                        reference(),
+                        newCurrency,
+                        newAttributes,
+                        Response.Attestation.NONE,
+                        newDeadlineMillis));
         addAttestation(copy, attestation());
         return new CreateTransfer(copy);
+    }
+
+    /** Returns the repetition of a transfer whose shard has asked whether another transfer holds its transaction id. */
+    public CreateTransfer withClaimChecked(boolean duplicate) {
+        var copy = new RowRecord(0, ATTESTED_LAYOUT.getColumnCount());
+        copyTo(copy);
+        copy.set(FLAGS, record.get(FLAGS) | CLAIM_CHECKED_FLAG | (duplicate ? DUPLICATE_FLAG : 0));
+        return new CreateTransfer(copy);
+    }
+
+    public boolean isClaimChecked() {
+        return (record.get(FLAGS) & CLAIM_CHECKED_FLAG) != 0;
+    }
+
+    public boolean isDuplicate() {
+        return (record.get(FLAGS) & DUPLICATE_FLAG) != 0;
     }
 
     /** Returns this transfer with {@code attestation}, unless that is absent. */
@@ -252,7 +304,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                             options.reference(),
                             options.currency(),
                             options.attributes(),
-                            attestation));
+                            attestation,
+                            options.deadlineMillis()));
         } else if (attestation.isPresent()) {
             byte[] tail = target.getTail();
             target.startRecord(ATTESTED_TYPE_CODE, ATTESTED_LAYOUT.getColumnCount());
@@ -285,6 +338,16 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     public long timeoutMillis() {
         return record.get(TIMEOUT_MILLIS);
+    }
+
+    /** Returns the time from which the transfer must neither start nor begin its credit, or {@link #NO_DEADLINE}. */
+    public long deadlineMillis() {
+        return getOptions().deadlineMillis();
+    }
+
+    /** Returns the deadline of the saga if that starts at {@code startMillis}. */
+    public long computeDeadlineMillis(long startMillis) {
+        return Math.min(startMillis + timeoutMillis(), deadlineMillis());
     }
 
     /** Returns whether the saga stops before the credit until it is decided. */
@@ -362,7 +425,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                         reference,
                         fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
                         TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
-                        Response.Attestation.NONE));
+                        Response.Attestation.NONE,
+                        NO_DEADLINE));
     }
 
     public static long parsePayee(RequestFields fields, long payer) {
@@ -391,7 +455,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 && original.attributes().group() == null
                 && payee() == original.payee()
                 && amount() == original.amount()
-                && timeoutMillis() == original.getTimeoutMillis()
+                && computeDeadlineMillis(original.getStartMillis()) == original.deadlineMillis()
+                && attributes().hasTransactionId() == original.attributes().hasTransactionId()
                 && Objects.equals(reference(), original.reference())
                 && (currency() == null || original.currency().equals(currency()))
                 && attributes().metadata().equals(original.metadata())
