@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.sagaledger</groupId>
-      <artifactId>sagaledger-model</artifactId>
+      <artifactId>sagaledger-iso20022</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

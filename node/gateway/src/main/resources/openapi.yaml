@@ -2067,6 +2067,8 @@ components:
         approves_debits: {type: boolean}
         approves_credits: {type: boolean}
         max_streams: {type: integer}
+        bic: {type: string, nullable: true}
+        message_format: {$ref: '#/components/schemas/MessageFormat'}
         available: {type: boolean}
         quotas: {$ref: '#/components/schemas/Quotas'}
         role: {$ref: '#/components/schemas/OperatorRole'}
@@ -2130,7 +2132,7 @@ components:
         stream: {type: string, description: The id for acknowledgements.}
         error: {$ref: '#/components/schemas/Problem'}
         sequence: {type: integer, format: int64, description: Counts the messages of this stream from 1.}
-        type: {type: string, enum: [approve, approve_credit, credited, cancel]}
+        type: {type: string, enum: [approve, approve_credit, completed, credited, cancel]}
         transfer_id: {type: string}
         epoch: {type: integer, format: int64, description: The epoch for the verdict.}
         site: {type: string, description: 'In the first line the site of the stream, and otherwise that of the owner.'}
@@ -2149,6 +2151,11 @@ components:
         leg: {type: integer}
         refund_of: {type: string}
         reason: {type: string, description: Why the transfer of a cancel was compensated.}
+        document: {type: string, description: 'The ISO 20022 message, if the message_format is iso20022.'}
+        details:
+          type: object
+          description: In a request without a document, about a pacs.008. Its debtor_name, debtor_iban, creditor_name, creditor_iban, remittance and creditor_reference.
+          additionalProperties: {type: string}
         reason_code: {type: string}
     Acknowledgement:
       type: object
@@ -2333,6 +2340,10 @@ components:
       properties:
         name: {$ref: '#/components/schemas/ParticipantName'}
         available: {type: boolean}
+    MessageFormat:
+      type: string
+      enum: [json, iso20022]
+      description: With iso20022, which also selects pull, the lines of its message streams have a document.
     ParticipantUpdate:
       type: object
       additionalProperties: false
@@ -2343,6 +2354,8 @@ components:
         approves_debits: {type: boolean, description: 'With pull, whether it is asked about debits. With push, it must agree with approval_url. Absent is unchanged, also when delivery changes.'}
         approves_credits: {type: boolean, description: The same for credits and credit_approval_url.}
         max_streams: {type: integer, minimum: 1, maximum: 64, description: The most message streams that it may have open in the cluster. It is 8 at first.}
+        bic: {type: string, nullable: true, description: 'Names it in ISO 20022 messages, and is unique. 8 characters get the branch code XXX. Absent is unchanged. Null removes it.'}
+        message_format: {$ref: '#/components/schemas/MessageFormat'}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges:
           type: array
@@ -2386,6 +2399,8 @@ components:
         approves_debits: {type: boolean}
         approves_credits: {type: boolean}
         max_streams: {type: integer}
+        bic: {type: string, nullable: true}
+        message_format: {$ref: '#/components/schemas/MessageFormat'}
         available: {type: boolean, description: False while the participant is signed off.}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}
@@ -2403,6 +2418,8 @@ components:
         approves_debits: {type: boolean}
         approves_credits: {type: boolean}
         max_streams: {type: integer}
+        bic: {type: string, nullable: true}
+        message_format: {$ref: '#/components/schemas/MessageFormat'}
         available: {type: boolean, description: False while the participant is signed off.}
         status: {$ref: '#/components/schemas/ParticipantStatus'}
         account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}

@@ -44,6 +44,16 @@ public final class EndpointChanges {
         return new EndpointChanges(fields.deepCopy().put("max_streams", maxStreams));
     }
 
+    /** Sets the BIC that names the participant in ISO 20022 messages. Null removes it. */
+    public EndpointChanges withBic(@Nullable String bic) {
+        return new EndpointChanges(fields.deepCopy().put("bic", bic));
+    }
+
+    /** ISO 20022 also selects pull. */
+    public EndpointChanges withMessageFormat(Participant.MessageFormat format) {
+        return new EndpointChanges(fields.deepCopy().putPOJO("message_format", format));
+    }
+
     public boolean isEmpty() {
         return fields.isEmpty();
     }

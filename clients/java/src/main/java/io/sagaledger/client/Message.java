@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param deadline the RFC 3339 time at which the transfer expires
  * @param key only in a message to the payer's participant, like {@code groupId} and {@code leg}
  * @param reason why the transfer of a {@code CANCEL} was compensated
+ * @param document the ISO 20022 message, if the participant has chosen that format
+ * @param details in a request without a {@code document}, the parties and the remittance of a payment that was sent as a pacs.008
  */
 public record Message(
         Type type,
@@ -34,7 +36,9 @@ public record Message(
         @Nullable Integer leg,
         @Nullable String refundOf,
         @Nullable String reason,
-        @Nullable String reasonCode) {
+        @Nullable String reasonCode,
+        @Nullable String document,
+        @Nullable Map<String, String> details) {
     public enum Type {
         /** Asks the payer's participant. */
         @JsonProperty("approve")
@@ -45,12 +49,15 @@ public record Message(
         /** Reports to the payee's participant that the transfer has completed. */
         @JsonProperty("credited")
         CREDITED,
+        /** Reports to the payer's participant that its pacs.008 has completed. */
+        @JsonProperty("completed")
+        COMPLETED,
         /** Reports that the transfer was compensated. */
         @JsonProperty("cancel")
         CANCEL;
 
         public boolean isNotice() {
-            return this == CREDITED || this == CANCEL;
+            return this == CREDITED || this == COMPLETED || this == CANCEL;
         }
     }
 }

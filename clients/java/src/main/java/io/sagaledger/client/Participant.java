@@ -22,7 +22,9 @@ public record Participant(
         boolean approvesDebits,
         boolean approvesCredits,
         int maxStreams,
-        boolean available) {
+        boolean available,
+        @JsonInclude @Nullable String bic,
+        MessageFormat messageFormat) {
     private static final int DEFAULT_MAX_STREAMS = 8;
 
     public Participant(
@@ -45,7 +47,9 @@ public record Participant(
                 approvalUrl != null,
                 creditApprovalUrl != null,
                 DEFAULT_MAX_STREAMS,
-                true);
+                true,
+                null,
+                MessageFormat.JSON);
     }
 
     public Participant(String name, @Nullable String approvalUrl, String signingSecret, @Nullable Quotas quotas) {
@@ -70,6 +74,14 @@ public record Participant(
         PUSH,
         @JsonProperty("pull")
         PULL
+    }
+
+    /** Whether the participant's messages have an ISO 20022 {@link Message#document}. */
+    public enum MessageFormat {
+        @JsonProperty("json")
+        JSON,
+        @JsonProperty("iso20022")
+        ISO20022
     }
 
     /** {@code available} is false while the participant is signed off. */
@@ -120,7 +132,9 @@ public record Participant(
             boolean approvesDebits,
             boolean approvesCredits,
             int maxStreams,
-            boolean available) {
+            boolean available,
+            @JsonInclude @Nullable String bic,
+            MessageFormat messageFormat) {
         public Summary(
                 String name,
                 @Nullable String approvalUrl,
@@ -141,7 +155,9 @@ public record Participant(
                     approvalUrl != null,
                     creditApprovalUrl != null,
                     DEFAULT_MAX_STREAMS,
-                    true);
+                    true,
+                    null,
+                    MessageFormat.JSON);
         }
 
         public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds, @Nullable Quotas quotas) {

@@ -50,6 +50,8 @@ class OpenApiCoverageTest {
             .withDelivery(Participant.Delivery.PULL)
             .withApprovesDebits(true)
             .withApprovesCredits(true)
+            .withBic("NORTDEFF")
+            .withMessageFormat(Participant.MessageFormat.ISO20022)
             .withMaxStreams(2);
 
     /** By operationId, calls that together send every parameter and field. */

@@ -1,5 +1,8 @@
 package io.sagaledger.iso20022;
 
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.iso20022.schema.DetailsSchema;
+import io.sagaledger.iso20022.schema.ElementType.Complex;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PaymentDetails {
     public static final int MAX_SIZE_BYTES = 16 * 1024;
+
+    static final int REMITTANCE_LINE_LENGTH = 140;
     /** The details of a payment that did not arrive as a pacs.008. */
     public static final PaymentDetails EMPTY = new PaymentDetails(new byte[0]);
 
@@ -21,6 +26,27 @@ public final class PaymentDetails {
     /** Copies an encoding that {@link #toByteArray} returned. Bytes from a client are no valid argument, because they bypass validation. */
     public static PaymentDetails copyOf(byte[] source, int offset, int length) {
         return new PaymentDetails(Arrays.copyOfRange(source, offset, offset + length));
+    }
+
+    /** Returns the details of a payment that has only {@code text} as its unstructured remittance. */
+    public static PaymentDetails ofRemittance(String text) {
+        if (text.isEmpty()) {
+            return EMPTY;
+        }
+        int index = DetailsSchema.TRANSACTION.findIndex("RmtInf");
+        var remittance =
+                (Complex) DetailsSchema.TRANSACTION.children().get(index).type();
+        var writer = new ByteWriter();
+        writer.writeByte(index);
+        for (int start = 0; start < text.length(); ) {
+            int end = text.offsetByCodePoints(
+                    start, Math.min(REMITTANCE_LINE_LENGTH, text.codePointCount(start, text.length())));
+            writer.writeByte(remittance.findIndex("Ustrd"));
+            writer.writeString(text.substring(start, end));
+            start = end;
+        }
+        writer.writeByte(DetailsSchema.END_OF_CHILDREN);
+        return new PaymentDetails(writer.toByteArray());
     }
 
     public byte[] toByteArray() {

@@ -18,6 +18,7 @@ public final class ReasonCodes {
     public static final String EXCESS_DECIMALS = "CH20";
     public static final String MISSING_ELEMENT = "CH21";
     public static final String INVALID_BIC = "RC01";
+    public static final String UNSPECIFIED = "MS03";
     /** The reason is in the text. */
     public static final String NARRATIVE = "NARR";
 

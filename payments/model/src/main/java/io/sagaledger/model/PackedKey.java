@@ -40,6 +40,11 @@ public record PackedKey(
                 0, 0, new String(reader.getArray(), reader.skipBytes(length), length, StandardCharsets.UTF_8));
     }
 
+    static void skipEncoding(ByteReader reader) {
+        int tag = reader.readVarInt();
+        reader.skipBytes(tag == UUID_TAG ? 2 * Long.BYTES : tag - 1);
+    }
+
     public void writeTo(ByteWriter writer) {
         if (text == null) {
             writer.writeByte(UUID_TAG);

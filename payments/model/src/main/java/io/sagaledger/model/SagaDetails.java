@@ -44,4 +44,17 @@ public record SagaDetails(
                 reader.readNullable(TransferId::readFrom),
                 reader.hasRemaining() ? TransferAttributes.readFrom(reader) : TransferAttributes.NONE);
     }
+
+    /** Returns the {@link IsoData} in {@code bytes}. Details without any are not decoded. */
+    public static @Nullable IsoData findIso(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        PackedKey.skipEncoding(reader);
+        if (reader.readBoolean()) {
+            reader.skipBytes(reader.readVarInt());
+        }
+        var _ = reader.readNullable(TransferId::readFrom);
+        return reader.hasRemaining() && TransferAttributes.hasIso(reader)
+                ? decode(bytes).attributes().iso()
+                : null;
+    }
 }

@@ -19,9 +19,10 @@ public record TransferAttributes(
         boolean voidable,
         @Nullable GroupMembership group,
         PartyAliases aliases,
-        TransactionIdState transactionIdState) {
-    public static final TransferAttributes NONE =
-            new TransferAttributes(Metadata.EMPTY, null, null, false, null, PartyAliases.NONE, TransactionIdState.NONE);
+        TransactionIdState transactionIdState,
+        @Nullable IsoData iso) {
+    public static final TransferAttributes NONE = new TransferAttributes(
+            Metadata.EMPTY, null, null, false, null, PartyAliases.NONE, TransactionIdState.NONE, null);
 
     private static final int METADATA_FLAG = 1;
     private static final int REFUND_REASON_CODE_FLAG = 2;
@@ -32,29 +33,37 @@ public record TransferAttributes(
     private static final int PAYER_ALIAS_FLAG = 128;
     private static final int PAYEE_ALIAS_FLAG = 256;
     private static final int UNCLAIMED_FLAG = 512;
+    private static final int ISO_FLAG = 1024;
 
     public static TransferAttributes of(Metadata metadata, boolean voidable) {
         return metadata.isEmpty() && !voidable
                 ? NONE
                 : new TransferAttributes(
-                        metadata, null, null, voidable, null, PartyAliases.NONE, TransactionIdState.NONE);
+                        metadata, null, null, voidable, null, PartyAliases.NONE, TransactionIdState.NONE, null);
     }
 
     public static TransferAttributes ofRefund(@Nullable String reasonCode) {
         return reasonCode == null
                 ? NONE
                 : new TransferAttributes(
-                        Metadata.EMPTY, reasonCode, null, false, null, PartyAliases.NONE, TransactionIdState.NONE);
+                        Metadata.EMPTY,
+                        reasonCode,
+                        null,
+                        false,
+                        null,
+                        PartyAliases.NONE,
+                        TransactionIdState.NONE,
+                        null);
     }
 
     public TransferAttributes withDecisionReasonCode(String reasonCode) {
         return new TransferAttributes(
-                metadata, refundReasonCode, reasonCode, voidable, group, aliases, transactionIdState);
+                metadata, refundReasonCode, reasonCode, voidable, group, aliases, transactionIdState, iso);
     }
 
     public TransferAttributes withGroup(GroupMembership newGroup) {
         return new TransferAttributes(
-                metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases, transactionIdState);
+                metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases, transactionIdState, iso);
     }
 
     public TransferAttributes withAliases(PartyAliases newAliases) {
@@ -67,14 +76,35 @@ public record TransferAttributes(
                         voidable,
                         group,
                         newAliases,
-                        transactionIdState);
+                        transactionIdState,
+                        iso);
     }
 
     public TransferAttributes withTransactionIdState(TransactionIdState state) {
         return state == transactionIdState
                 ? this
                 : new TransferAttributes(
-                        metadata, refundReasonCode, decisionReasonCode, voidable, group, aliases, state);
+                        metadata, refundReasonCode, decisionReasonCode, voidable, group, aliases, state, iso);
+    }
+
+    /** Returns {@code this} if {@code newIso} is null. */
+    public TransferAttributes withIso(@Nullable IsoData newIso) {
+        return newIso == null
+                ? this
+                : new TransferAttributes(
+                        metadata,
+                        refundReasonCode,
+                        decisionReasonCode,
+                        voidable,
+                        group,
+                        aliases,
+                        transactionIdState,
+                        newIso);
+    }
+
+    /** Reads only the start of an encoding. */
+    static boolean hasIso(ByteReader reader) {
+        return (reader.readVarInt() & ISO_FLAG) != 0;
     }
 
     /** Returns whether the transfer's key is its {@code transaction_id}. */
@@ -104,7 +134,8 @@ public record TransferAttributes(
                 | (hasTransactionId() ? TRANSACTION_ID_FLAG : 0)
                 | (isUnclaimed() ? UNCLAIMED_FLAG : 0)
                 | (aliases.payer() == null ? 0 : PAYER_ALIAS_FLAG)
-                | (aliases.payee() == null ? 0 : PAYEE_ALIAS_FLAG);
+                | (aliases.payee() == null ? 0 : PAYEE_ALIAS_FLAG)
+                | (iso == null ? 0 : ISO_FLAG);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -127,6 +158,9 @@ public record TransferAttributes(
         if (aliases.payee() != null) {
             aliases.payee().writeTo(writer);
         }
+        if (iso != null) {
+            iso.writeTo(writer);
+        }
     }
 
     public static TransferAttributes readFrom(ByteReader reader) {
@@ -143,7 +177,8 @@ public record TransferAttributes(
                 PartyAliases.of(
                         (flags & PAYER_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader),
                         (flags & PAYEE_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader)),
-                toTransactionIdState(flags));
+                toTransactionIdState(flags),
+                (flags & ISO_FLAG) == 0 ? null : IsoData.readFrom(reader));
     }
 
     private static TransactionIdState toTransactionIdState(int flags) {

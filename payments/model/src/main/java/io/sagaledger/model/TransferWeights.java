@@ -11,7 +11,13 @@ public final class TransferWeights {
 
     /** Returns the size of a transfer with these texts, in multiples of one without. */
     public static int computeWeight(@Nullable String key, @Nullable String reference, Metadata metadata) {
-        int textBytes = (key == null ? 0 : key.length())
+        return computeWeight(key, reference, metadata, 0);
+    }
+
+    public static int computeWeight(
+            @Nullable String key, @Nullable String reference, Metadata metadata, int otherBytes) {
+        int textBytes = otherBytes
+                + (key == null ? 0 : key.length())
                 + (reference == null ? 0 : reference.length())
                 + metadata.getEncodedBytes();
         return 1 + textBytes / PLAIN_TRANSFER_BYTES;

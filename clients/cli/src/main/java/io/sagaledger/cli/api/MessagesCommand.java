@@ -73,6 +73,9 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
     }
 
     private static String formatMessage(Message message) {
+        if (message.document() != null) {
+            return message.document();
+        }
         return "%s transfer_id=%s epoch=%d payer=%d payee=%d amount=%d currency=%s%s"
                 .formatted(
                         message.type().name().toLowerCase(Locale.ROOT),

@@ -85,6 +85,18 @@ public final class ParticipantCommand {
                 description = "The most message streams that it may have open.")
         private @Nullable Integer maxStreams;
 
+        @Option(
+                names = "--bic",
+                paramLabel = "BIC",
+                description = "Its name in ISO 20022 messages. An empty value removes it.")
+        private @Nullable String bic;
+
+        @Option(
+                names = "--message-format",
+                paramLabel = "FORMAT",
+                description = "json, or iso20022, which also selects pull.")
+        private Participant.@Nullable MessageFormat messageFormat;
+
         /** Throws if a URL is both set and removed. */
         EndpointChanges toChanges() {
             if (noApproval && url != null) {
@@ -100,6 +112,8 @@ public final class ParticipantCommand {
             changes = delivery == null ? changes : changes.withDelivery(delivery);
             changes = approvesDebits == null ? changes : changes.withApprovesDebits(approvesDebits);
             changes = approvesCredits == null ? changes : changes.withApprovesCredits(approvesCredits);
+            changes = bic == null ? changes : changes.withBic(bic.isEmpty() ? null : bic);
+            changes = messageFormat == null ? changes : changes.withMessageFormat(messageFormat);
             return maxStreams == null ? changes : changes.withMaxStreams(maxStreams);
         }
     }
@@ -132,7 +146,7 @@ public final class ParticipantCommand {
         if (changes.isEmpty()) {
             throw new IllegalArgumentException(
                     "one of --approval-url, --no-approval, --credit-approval-url, --no-credit-approval, --delivery, "
-                            + "--approves-debits, --approves-credits and --max-streams is required");
+                            + "--approves-debits, --approves-credits, --max-streams, --bic and --message-format is required");
         }
         return api.runOperation(
                 client -> key.applyTo(client).updateEndpoints(name, changes),
@@ -291,15 +305,24 @@ public final class ParticipantCommand {
     }
 
     private static String formatParticipant(Participant participant) {
-        Table table =
-                new Table("NAME", "APPROVAL URL", "SIGNING SECRET", "CREDIT APPROVAL URL", "DELIVERY", "APPROVES");
+        Table table = new Table(
+                "NAME",
+                "APPROVAL URL",
+                "SIGNING SECRET",
+                "CREDIT APPROVAL URL",
+                "DELIVERY",
+                "APPROVES",
+                "BIC",
+                "FORMAT");
         table.addRow(
                 participant.name(),
                 participant.approvalUrl(),
                 participant.signingSecret(),
                 participant.creditApprovalUrl(),
                 participant.delivery(),
-                formatRoles(participant.approvesDebits(), participant.approvesCredits()));
+                formatRoles(participant.approvesDebits(), participant.approvesCredits()),
+                participant.bic(),
+                participant.messageFormat());
         return table.formatRows();
     }
 
@@ -320,7 +343,9 @@ public final class ParticipantCommand {
                 "ACCOUNT IDS",
                 "DELIVERY",
                 "APPROVES",
-                "AVAILABILITY");
+                "AVAILABILITY",
+                "BIC",
+                "FORMAT");
         summaries.forEach(summary -> table.addRow(
                 summary.name(),
                 summary.approvalUrl(),
@@ -331,7 +356,9 @@ public final class ParticipantCommand {
                 formatRanges(summary.accountIdRanges()),
                 summary.delivery(),
                 formatRoles(summary.approvesDebits(), summary.approvesCredits()),
-                formatAvailability(summary.available())));
+                formatAvailability(summary.available()),
+                summary.bic(),
+                summary.messageFormat()));
         return table.formatRows();
     }
 

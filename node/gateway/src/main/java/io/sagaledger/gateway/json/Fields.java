@@ -2,6 +2,7 @@ package io.sagaledger.gateway.json;
 
 import io.sagaledger.json.NameIndex;
 import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of one operation, collected from JSON, the path and the query. The getters validate, and throw an
@@ -58,6 +60,7 @@ public final class Fields implements RequestFields {
     private List<Fields> elements = List.of();
 
     private Metadata metadata = Metadata.EMPTY;
+    private @Nullable IsoData isoData;
 
     public Fields(int shardCount) {
         this.shardCount = shardCount;
@@ -67,6 +70,7 @@ public final class Fields implements RequestFields {
         presentLowBits = 0;
         presentHighBits = 0;
         keyFromHeader = false;
+        isoData = null;
     }
 
     @Override
@@ -182,6 +186,34 @@ public final class Fields implements RequestFields {
     @Override
     public Metadata getMetadata() {
         return hasObject(Field.METADATA) ? metadata : Metadata.EMPTY;
+    }
+
+    public void putIsoData(IsoData value) {
+        isoData = value;
+    }
+
+    @Override
+    public @Nullable IsoData getIsoData() {
+        return isoData;
+    }
+
+    /** Adds a value that is not from JSON. Does nothing if {@code text} is null. */
+    public Fields putString(Field field, @Nullable String text) {
+        if (text != null) {
+            putText(field, ValueType.STRING, text);
+        }
+        return this;
+    }
+
+    public Fields putInteger(Field field, long value) {
+        putValue(field, ValueType.INTEGER, value);
+        return this;
+    }
+
+    /** Marks {@code field} as an object, whose members the caller adds. */
+    public Fields putObject(Field field) {
+        putValue(field, ValueType.OBJECT, 0);
+        return this;
     }
 
     /** Adds a path, query or header value. An empty value counts as absent. */

@@ -36,6 +36,10 @@ public final class ParticipantJson {
         json.writeBooleanField("approves_credits", participant.approvesRole(ApprovalRole.PAYEE));
         json.writeNumberField("max_streams", participant.maxStreams());
         json.writeBooleanField("available", participant.delivery().available());
+        json.writeStringField("bic", participant.delivery().bic());
+        json.writeStringField(
+                "message_format",
+                Delivery.formatMessageFormat(participant.delivery().iso20022()));
     }
 
     static void writeAvailability(JsonGenerator json, View.Availability availability) throws IOException {

@@ -8,9 +8,11 @@ import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.ParticipantNames;
+import io.sagaledger.iso20022.DetailsSummary;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
@@ -37,6 +39,7 @@ final class ApprovalCodec implements LineEncoder {
             .toArray(byte[][]::new);
     private static final byte[] CANCEL_START = encodeLineStart("cancel");
     private static final byte[] CREDITED_START = encodeLineStart("credited");
+    private static final byte[] COMPLETED_START = encodeLineStart("completed");
     private static final byte[] EPOCH = JsonOutput.encodeTemplate(",'epoch':");
     private static final byte[] SITE = JsonOutput.encodeTemplate(",'site':");
     private static final byte[] PAYER = JsonOutput.encodeTemplate(",'payer':");
@@ -53,6 +56,8 @@ final class ApprovalCodec implements LineEncoder {
     private static final byte[] LEG = JsonOutput.encodeTemplate(",'leg':");
     private static final byte[] REFUND_OF = JsonOutput.encodeTemplate(",'refund_of':");
     private static final byte[] REASON_CODE = JsonOutput.encodeTemplate(",'reason_code':");
+    private static final byte[] DOCUMENT = JsonOutput.encodeTemplate(",'document':");
+    private static final byte[] DETAILS = JsonOutput.encodeTemplate(",'details':");
     private static final byte[] NO_METADATA = JsonOutput.encodeTemplate(",'metadata':{}");
     private static final byte[][] KINDS = LedgerJson.encodeTemplates(",'kind':'%s'", TransferKind.values());
     private static final byte[][] REASONS = LedgerJson.encodeTemplates(",'reason':'%s'", Reason.values());
@@ -82,7 +87,7 @@ final class ApprovalCodec implements LineEncoder {
         byte[] lineStart = switch (task.type()) {
             case REQUEST -> REQUEST_STARTS[task.role().getCode()];
             case CANCEL_NOTICE -> CANCEL_START;
-            case CREDIT_NOTICE -> CREDITED_START;
+            case CREDIT_NOTICE -> task.role() == ApprovalRole.PAYER ? COMPLETED_START : CREDITED_START;
         };
         output.writeTransferId(lineStart, task.id());
         output.writeNumber(EPOCH, epoch);
@@ -95,6 +100,7 @@ final class ApprovalCodec implements LineEncoder {
         output.writeTime(DEADLINE, task.deadlineMillis());
         if (task.description() != null) {
             writeDescription(task.role(), task.description());
+            writeIsoFields(task, task.description());
         }
         output.writeTemplate(JsonOutput.END_OBJECT);
     }
@@ -125,6 +131,24 @@ final class ApprovalCodec implements LineEncoder {
         }
         if (details.attributes().getReasonCode() != null) {
             output.writeString(REASON_CODE, details.attributes().getReasonCode());
+        }
+    }
+
+    private void writeIsoFields(ApprovalTask task, ApprovalTask.Description description) throws IOException {
+        byte[] document = LineDocuments.writeDocument(task, description, settings);
+        IsoData iso = description.details().attributes().iso();
+        if (document != null) {
+            output.writeUtf8(DOCUMENT, document, 0, document.length);
+        } else if (iso != null && iso.paymentDetails().length > 0) {
+            output.writeTemplate(DETAILS);
+            output.writeWithGenerator(json -> {
+                json.writeStartObject();
+                for (var value :
+                        DetailsSummary.summarizeDetails(iso.paymentDetails()).entrySet()) {
+                    json.writeStringField(value.getKey(), value.getValue());
+                }
+                json.writeEndObject();
+            });
         }
     }
 

@@ -138,6 +138,7 @@ public enum SampleGenerator {
             case "java.lang.String" ->
                 this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
             case "io.sagaledger.model.Metadata" -> Metadata.of(this == FULL ? Map.of("k", "s" + number) : Map.of());
+            case "java.util.UUID" -> new UUID(number, 2);
             case "io.sagaledger.model.operation.transfer.CreateTransfer" ->
                 ((TransferFields) createInstance(TransferFields.class, path)).toRequest();
             case "io.sagaledger.model.PackedKey" ->

@@ -164,8 +164,9 @@ final class SagaDecisions {
 
     ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {
         Principal principal = caller.principal();
-        boolean stale = context.isStale(request.epoch());
         long currentEpoch = context.getStamp().epoch();
+        long epoch = request.epoch() == SubmitVerdict.CURRENT_EPOCH ? currentEpoch : request.epoch();
+        boolean stale = context.isStale(epoch);
         Validator validator = transfer -> {
             if (maySubmitVerdict(principal, request.role(), transfer)) {
                 return stale
@@ -188,7 +189,7 @@ final class SagaDecisions {
         // The count is replicated, so it omits a participant's verdict on a finished saga, which only the history can
         // authorize.
         boolean authorized = saga == null ? principal.isOperator() : maySubmitVerdict(principal, request.role(), saga);
-        boolean effective = authorized && !context.fenceDecision(request.epoch());
+        boolean effective = authorized && !context.fenceDecision(epoch);
         if (saga == null) {
             return answerFromHistory(request.id(), validator);
         }

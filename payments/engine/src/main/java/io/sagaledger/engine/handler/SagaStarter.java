@@ -338,7 +338,7 @@ final class SagaStarter {
 
     private void setPaymentTerms(Saga saga, String currency, long payee, long deadlineMillis) {
         saga.setPayee(payee);
-        state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
+        state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getRetainedDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
         if (state.caps.allowances.isCapped(saga.getCapId())) {
             saga.setDefinition(SagaDefinitions.getCappedDefinition(saga.getDefinition()));

@@ -117,6 +117,7 @@ public final class HistoryAppender {
 
     /** Like {@link #appendTransfer}, but neither stamps {@code transfer} nor counts it. */
     public long appendTransferWithoutWindow(TransferRecord transfer) {
+        transfer.removePaymentDetails();
         if (!context.getRules().storesHistoryRows()) {
             record.clear();
             Level2HistoryFormat.writeTransfer(transfer, record);

@@ -5,6 +5,7 @@ import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
@@ -233,6 +234,25 @@ public class TransferRecord {
         if (current.attributes().decisionReasonCode() == null) {
             setDetails(current.withAttributes(current.attributes().withDecisionReasonCode(reasonCode)));
         }
+    }
+
+    public final @Nullable IsoData findIso() {
+        return details == null ? null : SagaDetails.findIso(details);
+    }
+
+    /** Drops the parties and the remittance of a transfer that ends, so that neither its notices nor the history have them. */
+    public final void removePaymentDetails() {
+        IsoData iso = findIso();
+        if (iso != null && iso.paymentDetails().length > 0) {
+            SagaDetails current = getDetails();
+            setDetails(current.withAttributes(current.attributes().withIso(iso.withoutPaymentDetails())));
+        }
+    }
+
+    /** Like {@link #getDetailBytes}, after {@link #removePaymentDetails}. */
+    public final int getRetainedDetailBytes() {
+        IsoData iso = findIso();
+        return getDetailBytes() - (iso == null ? 0 : iso.paymentDetails().length);
     }
 
     /** Returns the length of the encoded {@link #getDetails}. */

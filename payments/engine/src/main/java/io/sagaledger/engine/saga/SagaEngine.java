@@ -9,6 +9,8 @@ import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
@@ -330,6 +332,12 @@ public final class SagaEngine {
     }
 
     private void finishSaga(Saga saga, TransferState terminalState) {
+        IsoData iso = saga.findIso();
+        if (iso != null
+                && iso.notifiesPayer()
+                && !stepContext.notices().containsNotice(ApprovalRole.PAYER, saga.getSequence())) {
+            stepContext.notices().sendNotice(ApprovalRole.PAYER, saga);
+        }
         long recordOffset = stepContext.history().appendTransfer(saga);
         Account payer = saga.settledPayer;
         long settledAmount = saga.getCapturedAmount() + saga.getFee();

@@ -2,6 +2,7 @@ package io.sagaledger.engine.table;
 
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.TransferId;
@@ -32,6 +33,7 @@ public record ApprovalTask(
 
     private static final int JSON_ESCAPE_BYTES = 6;
     private static final int GROUP_FIELDS_BYTES = 64;
+    private static final int ISO_FIELDS_BYTES = 192;
 
     public enum Type {
         /** Asks for a verdict. */
@@ -95,7 +97,13 @@ public record ApprovalTask(
                 + estimateTextBytes(details.key().text())
                 + estimateTextBytes(details.reference())
                 + (details.attributes().group() == null ? 0 : GROUP_FIELDS_BYTES)
-                + details.attributes().metadata().estimateJsonBytes();
+                + details.attributes().metadata().estimateJsonBytes()
+                + estimateIsoBytes(details.attributes().iso());
+    }
+
+    /** Covers the summary in JSON. Only streams carry documents, and they have no limit on a batch of lines. */
+    private static int estimateIsoBytes(@Nullable IsoData iso) {
+        return iso == null ? 0 : ISO_FIELDS_BYTES + JSON_ESCAPE_BYTES / 2 * iso.paymentDetails().length;
     }
 
     private static int estimateTextBytes(@Nullable String text) {

@@ -93,6 +93,7 @@ public final class OutcomeNotices {
 
     /** Adds a notice for {@code role} and has the owner deliver it. {@code transfer} has a reason unless it has completed. */
     public void sendNotice(ApprovalRole role, TransferRecord transfer) {
+        transfer.removePaymentDetails();
         long key = toKey(role, transfer.getSequence());
         Row row = notices.findOrInsert(key);
         row.set(KEY_HASH, transfer.getKeyHash());

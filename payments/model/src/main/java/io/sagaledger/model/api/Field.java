@@ -47,6 +47,8 @@ public enum Field {
     APPROVES_DEBITS,
     APPROVES_CREDITS,
     MAX_STREAMS,
+    BIC,
+    MESSAGE_FORMAT,
     AVAILABLE,
     STREAM,
     SEQUENCE,

@@ -1,5 +1,6 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
@@ -7,6 +8,7 @@ import io.sagaledger.model.Response;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The inputs of one call of a route. A getter validates its field, and throws an exception that refuses the call and names it. */
 public interface RequestFields {
@@ -39,6 +41,10 @@ public interface RequestFields {
 
     /** Returns the optional {@code metadata}. */
     Metadata getMetadata();
+
+    /** Returns what the gateway has read from an ISO 20022 message. No client can set it. */
+    @Nullable
+    IsoData getIsoData();
 
     /** Parses each element of a required array of objects, whose fields must be in {@code allowedFields}. */
     <T> List<T> parseObjects(Field field, FieldSet allowedFields, Function<RequestFields, T> parser);

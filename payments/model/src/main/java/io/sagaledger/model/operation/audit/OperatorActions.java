@@ -194,6 +194,14 @@ public final class OperatorActions {
                 .withText("delivery", delivery.pull() == null ? null : Delivery.formatMode(delivery.pull()))
                 .withText("approves_debits", Objects.toString(delivery.approvesDebits(), null))
                 .withText("approves_credits", Objects.toString(delivery.approvesCredits(), null))
+                .withText(
+                        "bic",
+                        delivery.bic().present()
+                                ? Objects.requireNonNullElse(delivery.bic().value(), "removed")
+                                : null)
+                .withText(
+                        "message_format",
+                        delivery.iso20022() == null ? null : Delivery.formatMessageFormat(delivery.iso20022()))
                 .withNumberUnless("max_streams", Objects.requireNonNullElse(delivery.maxStreams(), 0), 0)
                 .withText("status", status == null ? null : status.getApiName())
                 .withText("account_id_ranges", Objects.toString(write.controls().idRanges(), null))

@@ -101,6 +101,8 @@ public record PutParticipant(
                         Field.APPROVES_DEBITS,
                         Field.APPROVES_CREDITS,
                         Field.MAX_STREAMS,
+                        Field.BIC,
+                        Field.MESSAGE_FORMAT,
                         Field.STATUS,
                         Field.ACCOUNT_ID_RANGES,
                         Field.QUOTAS,
@@ -177,6 +179,15 @@ public record PutParticipant(
                         ErrorCode.CONFLICT,
                         "range=%s of account_id_ranges overlaps range=%s of another participant"
                                 .formatted(range, other));
+            }
+        }
+        String bic = delivery.bic().value();
+        if (bic != null) {
+            for (Settings.Participant other : settings.participants().values()) {
+                if (bic.equals(other.delivery().bic()) && !other.name().equals(name)) {
+                    return new Response.Problem(
+                            ErrorCode.CONFLICT, "bic=%s belongs to participant=%s".formatted(bic, other.name()));
+                }
             }
         }
         return delivery.findConflict(getCurrent(settings), createChanged(settings));

@@ -6,6 +6,7 @@ import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.AttestationRow;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -424,7 +425,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                         key.text(),
                         reference,
                         fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
-                        TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
+                        TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false))
+                                .withIso(fields.getIsoData()),
                         Response.Attestation.NONE,
                         NO_DEADLINE));
     }
@@ -503,8 +505,12 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     @Override
     public int getWeight() {
+        IsoData iso = attributes().iso();
         return TransferWeights.computeWeight(
-                getOptions().keyText(), reference(), attributes().metadata());
+                getOptions().keyText(),
+                reference(),
+                attributes().metadata(),
+                iso == null ? 0 : iso.estimateEncodedBytes());
     }
 
     @Override

@@ -61,6 +61,9 @@ public record SubmitVerdict(
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(SubmitVerdict::parseFields))));
 
+    /** Stands for the epoch in which the verdict is applied. It serves a pacs.002, which has no epoch; no JSON request can name it. */
+    public static final long CURRENT_EPOCH = Long.MAX_VALUE;
+
     /** Creates the verdict of the payer's participant. */
     public SubmitVerdict(TransferId id, boolean approved, long epoch) {
         this(id, ApprovalRole.PAYER, approved, epoch, null);

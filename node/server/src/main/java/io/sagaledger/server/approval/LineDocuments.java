@@ -1,0 +1,143 @@
+package io.sagaledger.server.approval;
+
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.iso20022.AccountId;
+import io.sagaledger.iso20022.Amount;
+import io.sagaledger.iso20022.CreditTransfer;
+import io.sagaledger.iso20022.CurrencyExponents;
+import io.sagaledger.iso20022.LedgerValues;
+import io.sagaledger.iso20022.MessageReference;
+import io.sagaledger.iso20022.MessageType;
+import io.sagaledger.iso20022.OutgoingHeader;
+import io.sagaledger.iso20022.PaymentDetails;
+import io.sagaledger.iso20022.PaymentReference;
+import io.sagaledger.iso20022.PaymentReturn;
+import io.sagaledger.iso20022.PaymentStatus;
+import io.sagaledger.iso20022.ReasonCodes;
+import io.sagaledger.iso20022.StatusReason;
+import io.sagaledger.iso20022.StatusReport;
+import io.sagaledger.iso20022.write.MessageWriter;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.IsoData;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.Settings;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the ISO 20022 message of a line. Each has one transaction, and the same {@code MsgId} whenever it is repeated. */
+final class LineDocuments {
+    private final ApprovalTask task;
+    private final ApprovalTask.Description description;
+    private final SagaDetails details;
+    private final Settings settings;
+    private final Amount amount;
+
+    private LineDocuments(ApprovalTask task, ApprovalTask.Description description, Settings settings, String currency) {
+        this.task = task;
+        this.description = description;
+        this.settings = settings;
+        details = description.details();
+        amount = new Amount(task.amount(), currency);
+    }
+
+    /** Returns null unless the line's participant has chosen ISO 20022, and a message exists for the line and its currency. */
+    static byte @Nullable [] writeDocument(ApprovalTask task, ApprovalTask.Description description, Settings settings) {
+        Settings.Participant receiver = settings.participantsById().get(task.participantId());
+        if (receiver == null || !receiver.delivery().iso20022()) {
+            return null;
+        }
+        String currency = CurrencyCodes.toCode(description.currencyNumber());
+        boolean asksPayer = !task.isNotice() && task.role() == ApprovalRole.PAYER;
+        if (asksPayer || CurrencyExponents.getExponent(currency) == CurrencyExponents.UNDEFINED) {
+            return null;
+        }
+        var documents = new LineDocuments(task, description, settings, currency);
+        if (task.isNotice()) {
+            return documents.writeOutcome();
+        }
+        return description.details().refundOf() == null ? documents.writeCreditTransfer() : documents.writeReturn();
+    }
+
+    private byte[] writeCreditTransfer() {
+        IsoData iso = details.attributes().iso();
+        var transfer = new CreditTransfer(
+                createReference(),
+                amount,
+                new AccountId(AccountId.Scheme.OTHER, Long.toString(task.payer())),
+                new AccountId(AccountId.Scheme.OTHER, Long.toString(task.payee())),
+                findBic(task.payeeParticipantId()),
+                iso == null
+                        ? PaymentDetails.ofRemittance(Objects.requireNonNullElse(details.reference(), ""))
+                        : PaymentDetails.copyOf(iso.paymentDetails(), 0, iso.paymentDetails().length));
+        return MessageWriter.writeCreditTransfers(
+                createHeader("", findBic(task.payerParticipantId())), List.of(transfer));
+    }
+
+    private byte[] writeReturn() {
+        var paymentReturn = new PaymentReturn(createReference(), task.id().toApiString(), amount, createSenderReason());
+        return MessageWriter.writeReturns(createHeader("", findBic(task.payerParticipantId())), List.of(paymentReturn));
+    }
+
+    private byte[] writeOutcome() {
+        Reason reason = description.reason();
+        PaymentReference payment = createReference();
+        if (details.refundOf() != null) {
+            // The status is that of the return, so it must not name the original's message and id.
+            String id = task.id().toApiString();
+            payment = new PaymentReference(
+                    new MessageReference(id, MessageType.PAYMENT_RETURN.getDefinition()),
+                    null,
+                    payment.endToEndId(),
+                    id,
+                    null,
+                    id,
+                    null);
+        }
+        var report = reason == null
+                ? new StatusReport(payment, PaymentStatus.SETTLED, null)
+                : new StatusReport(
+                        payment, PaymentStatus.REJECTED, LedgerValues.toStatusReason(reason, details.attributes()));
+        return MessageWriter.writeStatusReports(
+                createHeader(task.role() == ApprovalRole.PAYER ? "D-" : "C-", null), List.of(report));
+    }
+
+    /** Returns the identifiers of the payment, or of the original of a refund. */
+    private PaymentReference createReference() {
+        IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
+        if (details.refundOf() == null) {
+            return LedgerValues.toReference(
+                    task.id(),
+                    iso.messageId() == null ? null : details.key().toString(),
+                    details.reference(),
+                    iso,
+                    task.role(),
+                    findBic(task.payerParticipantId()));
+        }
+        return LedgerValues.toReference(
+                details.refundOf(),
+                iso.originalTransactionId(),
+                iso.originalReference(),
+                iso,
+                task.role() == ApprovalRole.PAYER ? ApprovalRole.PAYEE : ApprovalRole.PAYER,
+                findBic(task.payeeParticipantId()));
+    }
+
+    private StatusReason createSenderReason() {
+        String code = details.attributes().refundReasonCode();
+        return new StatusReason(code != null ? code : ReasonCodes.UNSPECIFIED, details.reference());
+    }
+
+    private OutgoingHeader createHeader(String idPrefix, @Nullable String senderBic) {
+        return new OutgoingHeader(
+                idPrefix + task.id().toApiString(), Instant.now(), senderBic, findBic(task.participantId()));
+    }
+
+    private @Nullable String findBic(int participantId) {
+        Settings.Participant participant = settings.participantsById().get(participantId);
+        return participant == null ? null : participant.delivery().bic();
+    }
+}

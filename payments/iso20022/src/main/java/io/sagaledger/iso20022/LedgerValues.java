@@ -1,0 +1,99 @@
+package io.sagaledger.iso20022;
+
+import io.sagaledger.iso20022.schema.SimpleTypes;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.IsoData;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferView;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the ledger's transfers and the values of messages. No result has an identifier that its element cannot hold. */
+public final class LedgerValues {
+    private static final int VERSION_LENGTH = 2;
+    private static final String CREDIT_TRANSFER_PREFIX = "pacs.008.001.";
+
+    private LedgerValues() {}
+
+    /** Returns what the ledger stores of {@code transfer} besides its terms, its transaction id and its {@code EndToEndId}. */
+    public static IsoData toIsoData(CreditTransfer transfer, boolean notifiesPayer) {
+        PaymentReference payment = transfer.payment();
+        MessageReference message = Objects.requireNonNull(payment.message());
+        String definition = message.definition();
+        return new IsoData(
+                message.id(),
+                Integer.parseInt(definition, definition.length() - VERSION_LENGTH, definition.length(), 10),
+                payment.instructionId(),
+                payment.uetr() == null ? null : UUID.fromString(payment.uetr()),
+                null,
+                null,
+                notifiesPayer,
+                transfer.details().toByteArray());
+    }
+
+    /**
+     * Returns the identifiers of the payment {@code id}, as the participant in {@code role} knows them. The payee's participant got the payment in a
+     * message whose id is {@code id}.
+     */
+    public static PaymentReference toReference(
+            TransferId id,
+            @Nullable String transactionId,
+            @Nullable String reference,
+            @Nullable IsoData iso,
+            ApprovalRole role,
+            @Nullable String payerBic) {
+        IsoData data = Objects.requireNonNullElse(iso, IsoData.EMPTY);
+        String idText = id.toApiString();
+        String uetr = data.uetr() == null ? null : data.uetr().toString();
+        String txId = null;
+        if (transactionId != null && SimpleTypes.TEXT_35.validator().test(transactionId)) {
+            txId = transactionId;
+        } else if (transactionId != null && SimpleTypes.UETR.validator().test(transactionId)) {
+            uetr = transactionId;
+        } else {
+            txId = idText;
+        }
+        MessageReference message = null;
+        if (role == ApprovalRole.PAYEE) {
+            message = new MessageReference(idText, MessageType.CREDIT_TRANSFER.getDefinition());
+        } else if (data.messageId() != null) {
+            message = new MessageReference(
+                    data.messageId(),
+                    CREDIT_TRANSFER_PREFIX + (data.messageVersion() < 10 ? "0" : "") + data.messageVersion());
+        }
+        return new PaymentReference(
+                message,
+                role == ApprovalRole.PAYER ? data.instructionId() : null,
+                reference != null && SimpleTypes.TEXT_35.validator().test(reference) ? reference : null,
+                txId,
+                uetr,
+                idText,
+                payerBic);
+    }
+
+    /** Returns the reason of a compensated transfer, with the code of the bank that declined it, if there is one. */
+    public static StatusReason toStatusReason(Reason reason, TransferAttributes attributes) {
+        StatusReason general = ReasonCodes.toStatusReason(reason);
+        return attributes.decisionReasonCode() == null
+                ? general
+                : new StatusReason(attributes.decisionReasonCode(), general.text());
+    }
+
+    /** Returns the status of {@code transfer} under the identifiers {@code payment}, with the transfer's id as the clearing reference. */
+    public static StatusReport toStatusReport(PaymentReference payment, TransferView transfer) {
+        PaymentReference identified =
+                payment.withClearingReference(transfer.id().toApiString());
+        return switch (transfer.state()) {
+            case COMPLETED -> new StatusReport(identified, PaymentStatus.SETTLED, null);
+            case COMPENSATED ->
+                new StatusReport(
+                        identified,
+                        PaymentStatus.REJECTED,
+                        toStatusReason(Objects.requireNonNull(transfer.reason()), transfer.attributes()));
+            default -> new StatusReport(identified, PaymentStatus.PENDING, null);
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package io.sagaledger.model;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What ISO 20022 messages need of a transfer besides its public fields. In a refund or a recall, the identifiers are those of the original.
+ *
+ * @param messageId with {@code messageVersion}, the pacs.008 that carried the payment; null if it arrived as JSON
+ * @param originalTransactionId only in a refund or a recall, like {@code originalReference}
+ * @param notifiesPayer whether the payer's participant gets a notice of any outcome
+ * @param paymentDetails the encoded parties and remittance, which only the payee's participant needs. A terminal transfer has none.
+ */
+@SuppressWarnings("ArrayRecordComponent") // The array is never modified, and equals compares its content.
+public record IsoData(
+        @Nullable String messageId,
+        int messageVersion,
+        @Nullable String instructionId,
+        @Nullable UUID uetr,
+        @Nullable String originalTransactionId,
+        @Nullable String originalReference,
+        boolean notifiesPayer,
+        byte[] paymentDetails) {
+    public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, false, new byte[0]);
+
+    private static final int TYPICAL_IDENTIFIER_BYTES = 64;
+
+    public IsoData withoutPaymentDetails() {
+        return new IsoData(
+                messageId,
+                messageVersion,
+                instructionId,
+                uetr,
+                originalTransactionId,
+                originalReference,
+                notifiesPayer,
+                EMPTY.paymentDetails);
+    }
+
+    public int estimateEncodedBytes() {
+        return TYPICAL_IDENTIFIER_BYTES + paymentDetails.length;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeNullableString(messageId);
+        writer.writeVarLong(messageVersion);
+        writer.writeNullableString(instructionId);
+        writer.writeNullable(uetr, (value, target) -> {
+            target.writeLong(value.getMostSignificantBits());
+            target.writeLong(value.getLeastSignificantBits());
+        });
+        writer.writeNullableString(originalTransactionId);
+        writer.writeNullableString(originalReference);
+        writer.writeBoolean(notifiesPayer);
+        writer.writeBytes(paymentDetails);
+    }
+
+    public static IsoData readFrom(ByteReader reader) {
+        return new IsoData(
+                reader.readNullableString(),
+                reader.readVarInt(),
+                reader.readNullableString(),
+                reader.readNullable(source -> new UUID(source.readLong(), source.readLong())),
+                reader.readNullableString(),
+                reader.readNullableString(),
+                reader.readBoolean(),
+                reader.readBytes());
+    }
+
+    private byte[] encode() {
+        var writer = new ByteWriter(estimateEncodedBytes());
+        writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof IsoData data && Arrays.equals(encode(), data.encode());
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encode());
+    }
+
+    /** Omits the details, which are personal data. */
+    @Override
+    public String toString() {
+        return "IsoData[messageId=%s, uetr=%s, paymentDetails=%d bytes]"
+                .formatted(messageId, uetr, paymentDetails.length);
+    }
+}
