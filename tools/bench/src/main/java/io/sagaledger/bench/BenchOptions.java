@@ -340,7 +340,8 @@ final class BenchOptions {
     @Option(
             names = "--approval-host",
             paramLabel = "HOST",
-            description = "Address at which the nodes reach this process (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Address at which the nodes and other generators reach this process (default: ${DEFAULT-VALUE}).")
     String approvalHost = "127.0.0.1";
 
     @Option(
@@ -370,7 +371,7 @@ final class BenchOptions {
         AccountRange accounts = group.selectAccounts(new AccountRange(firstAccountId, accountCount));
         var approvalAddress = InetSocketAddress.createUnresolved(approvalHost, approvalPort);
         if (workload == Workload.SCHEME) {
-            var population = new BankPopulation(getParticipantCount(), pullFraction, accounts, group);
+            BankPopulation population = createPopulation(accounts);
             var config = new SchemeConfig(
                     population,
                     accounts,
@@ -399,6 +400,11 @@ final class BenchOptions {
                 approvalAddress,
                 flood);
         return new WorkloadScenario(config, createPhases(workload, 1.0 / group.count()));
+    }
+
+    private BankPopulation createPopulation(AccountRange accounts) {
+        return new BankPopulation(
+                getParticipantCount(), pullFraction, getMaxRate(Workload.SCHEME), accounts, getGroup());
     }
 
     /** The generators of one run derive its id from their common start time. */
@@ -553,8 +559,7 @@ final class BenchOptions {
         if (workload != Workload.SCHEME) {
             return getParticipantCount();
         }
-        var population = new BankPopulation(
-                getParticipantCount(), pullFraction, new AccountRange(firstAccountId, accountCount), getGroup());
+        BankPopulation population = createPopulation(new AccountRange(firstAccountId, accountCount));
         long threadCount = (long) Math.ceil(
                 getMaxRate(workload) * burstFactor * population.getOwnShare() / PAYMENTS_PER_SECOND_PER_THREAD);
         return Math.min(

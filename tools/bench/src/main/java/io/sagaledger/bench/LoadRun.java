@@ -28,6 +28,7 @@ import io.sagaledger.bench.timing.TimeTableRecorder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,10 @@ final class LoadRun {
                             ? STATUS_INTERVAL
                             : STATUS_INTERVAL_WITH_FAULTS);
             faultRunner.startFaults(faults, this::onFault);
+            progress.println("Second 0, from which --fault counts, is at unix_ms="
+                    + Instant.now()
+                            .plusNanos(clock.toNanos(0) - System.nanoTime())
+                            .toEpochMilli());
             // The report has whole seconds, so the loop outlasts the second that has the last answer or miss.
             CompletableFuture<Integer> lastActiveSecond = environment
                     .workers()

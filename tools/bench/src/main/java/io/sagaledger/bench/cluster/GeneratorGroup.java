@@ -3,16 +3,20 @@ package io.sagaledger.bench.cluster;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntToLongFunction;
 
 /**
  * The generators that share one run, and this one's position among them. They pass numbers to each other as the limits of empty
- * accounts, so they need no connection but those to the cluster.
+ * accounts, so they need not know each other's addresses.
  *
  * @param index from 0
  * @param runId equal in all generators of a run, and different from that of any other run
@@ -20,8 +24,8 @@ import java.util.function.IntToLongFunction;
 public record GeneratorGroup(int index, int count, long runId) {
     public static final int MAX_COUNT = 64;
 
-    /** The values that can be exchanged are from 0 to this. */
-    public static final long MAX_VALUE = (1L << 52) - 1;
+    private static final int ADDRESS_BYTES = 16;
+    private static final int IPV4_MAPPING_OFFSET = 10;
 
     /** Above every generator's accounts, and below those of a flood. */
     private static final long FIRST_ACCOUNT_ID = AccountRange.MAX_ID / 16 * 9;
@@ -50,29 +54,60 @@ public record GeneratorGroup(int index, int count, long runId) {
         }
         long readyMillis = Math.max(
                 earliestStart.toEpochMilli(), Instant.now().plus(START_DELAY).toEpochMilli());
-        return Instant.ofEpochMilli(Collections.max(exchangeValues(admin, currency, "start", _ -> readyMillis)));
+        return Instant.ofEpochMilli(Collections.max(exchangeValue(admin, currency, "start", readyMillis)));
     }
 
-    /** Gives each generator its value, and returns the values that the generators have given to this one, by their index. */
-    public List<Long> exchangeValues(
-            OperatorApi admin, String currency, String topic, IntToLongFunction valuesByReceiver)
+    /** Waits until every generator has called this with {@code topic}. */
+    public void waitForAll(OperatorApi admin, String currency, String topic) throws IOException, InterruptedException {
+        exchangeValue(admin, currency, topic, 0);
+    }
+
+    /** Returns the {@code address} of each generator, by its index. */
+    public List<InetSocketAddress> exchangeAddress(OperatorApi admin, String currency, InetSocketAddress address)
             throws IOException, InterruptedException {
-        return OperatorApi.callConcurrently(count, peerIndex -> {
-            long value = valuesByReceiver.applyAsLong(peerIndex);
-            if (peerIndex == index) {
-                return value;
+        // An IPv4 address takes its mapped form, which InetAddress converts back.
+        byte[] host = address.getAddress().getAddress();
+        IntBuffer words = ByteBuffer.allocate(ADDRESS_BYTES)
+                .putShort(IPV4_MAPPING_OFFSET, (short) -1)
+                .put(ADDRESS_BYTES - host.length, host)
+                .asIntBuffer();
+        int wordCount = words.capacity();
+        List<List<Long>> values = OperatorApi.callConcurrently(
+                wordCount + 1,
+                part -> exchangeValue(
+                        admin,
+                        currency,
+                        "address_" + part,
+                        part < wordCount ? Integer.toUnsignedLong(words.get(part)) : address.getPort()));
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (int peerIndex = 0; peerIndex < count; peerIndex++) {
+            ByteBuffer peerHost = ByteBuffer.allocate(ADDRESS_BYTES);
+            for (int part = 0; part < wordCount; part++) {
+                peerHost.putInt(values.get(part).get(peerIndex).intValue());
             }
+            addresses.add(new InetSocketAddress(
+                    InetAddress.getByAddress(peerHost.array()),
+                    values.getLast().get(peerIndex).intValue()));
+        }
+        return addresses;
+    }
+
+    /** Returns the {@code value} of each generator, by its index. A value is from 0 to 2^52. */
+    private List<Long> exchangeValue(OperatorApi admin, String currency, String topic, long value)
+            throws IOException, InterruptedException {
+        if (count > 1) {
             // A limit is at least 1.
-            admin.createAccountWithLimit(computeAccountId(topic, index, peerIndex), currency, value + 1);
-            return waitForLimit(admin, topic, peerIndex) - 1;
-        });
+            admin.createAccountWithLimit(computeAccountId(topic, index), currency, value + 1);
+        }
+        return OperatorApi.callConcurrently(
+                count, peerIndex -> peerIndex == index ? value : waitForLimit(admin, topic, peerIndex) - 1);
     }
 
     private long waitForLimit(OperatorApi admin, String topic, int senderIndex)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (System.nanoTime() < deadlineNanos) {
-            OptionalLong limit = admin.findAccountLimit(computeAccountId(topic, senderIndex, index));
+            OptionalLong limit = admin.findAccountLimit(computeAccountId(topic, senderIndex));
             if (limit.isPresent()) {
                 return limit.getAsLong();
             }
@@ -83,13 +118,12 @@ public record GeneratorGroup(int index, int count, long runId) {
                         .formatted(senderIndex + 1, count, topic, TIMEOUT.toMinutes()));
     }
 
-    private long computeAccountId(String topic, int senderIndex, int receiverIndex) {
+    private long computeAccountId(String topic, int senderIndex) {
         long hash = Hashing.komihash5_0()
                 .hashStream()
                 .putLong(runId)
                 .putString(topic)
                 .putInt(senderIndex)
-                .putInt(receiverIndex)
                 .getAsLong();
         return FIRST_ACCOUNT_ID + Long.remainderUnsigned(hash, ACCOUNT_ID_COUNT);
     }

@@ -8,10 +8,9 @@ import io.sagaledger.bench.client.Protocol;
  *
  * @param index its rank by size, from 0
  * @param share its fraction of the payments, both as payer and as payee
- * @param generatorIndex the generator that sends all payments to this bank, answers them and follows its events
  * @param accounts its accounts in this generator's range
  */
-record Bank(int index, double share, boolean pulls, Protocol protocol, int generatorIndex, AccountRange accounts) {
+record Bank(int index, double share, boolean pulls, Protocol protocol, BankRoles roles, AccountRange accounts) {
     /** The name of the bank in {@code --fault} and in messages. */
     @Override
     public String toString() {

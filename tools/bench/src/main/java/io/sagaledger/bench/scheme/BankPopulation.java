@@ -5,6 +5,7 @@ import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.GeneratorGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -29,39 +30,59 @@ public final class BankPopulation {
     private final List<Bank> ownBanks;
     private final long[] firstAccountIds;
 
-    /** {@code accounts} are those of this generator, with at least two per bank. */
-    public BankPopulation(int bankCount, double pullFraction, AccountRange accounts, GeneratorGroup group) {
-        double[] shares = computeShares(bankCount);
-        double[] generatorShares = new double[group.count()];
+    /** By bank, the fraction of all payments that this generator sends for it. */
+    private final double[] ownShares;
+
+    /** {@code accounts} are those of this generator, with at least two per bank. {@code rate} is the highest of all generators together. */
+    public BankPopulation(
+            int bankCount, double pullFraction, double rate, AccountRange accounts, GeneratorGroup group) {
+        List<BankRoles.Demand> demands = computeDemands(bankCount, pullFraction);
+        List<BankRoles> roles = BankRoles.assignRoles(demands, rate, group.count());
+        ownShares = new double[bankCount];
+        Arrays.setAll(ownShares, index -> {
+            List<Integer> senders = roles.get(index).senders();
+            return demands.get(index).share() * Collections.frequency(senders, group.index()) / senders.size();
+        });
+        double ownShare = getOwnShare();
         long distributedCount = accounts.count() - (long) MIN_ACCOUNTS_PER_BANK * bankCount;
-        double precedingShare = 0;
+        double precedingWeight = 0;
         long firstId = accounts.firstId();
         for (int index = 0; index < bankCount; index++) {
-            boolean small = 1 - precedingShare - shares[index] / 2 < HTTP1_SHARE;
-            // A large bank costs CPU time. A small one costs connections, so each generator gets an equal number of
-            // both kinds of those.
-            int generatorIndex =
-                    small && index >= group.count() ? index / 2 % group.count() : findMinimumIndex(generatorShares);
-            generatorShares[generatorIndex] += shares[index];
-            precedingShare = index == bankCount - 1 ? 1 : precedingShare + shares[index];
+            BankRoles.Demand demand = demands.get(index);
+            // Half of the accounts follow the payees' shares, and half those of this generator's payers.
+            precedingWeight =
+                    index == bankCount - 1 ? 1 : precedingWeight + (demand.share() + ownShares[index] / ownShare) / 2;
             long endId = accounts.firstId()
                     + MIN_ACCOUNTS_PER_BANK * (index + 1L)
-                    + (long) (precedingShare * distributedCount);
-            boolean pulls = Math.ceil((index + 1) * pullFraction) > Math.ceil(index * pullFraction);
+                    + (long) (precedingWeight * distributedCount);
             banks.add(new Bank(
                     index,
-                    shares[index],
-                    pulls,
-                    small ? Protocol.HTTP1 : Protocol.HTTP2,
-                    generatorIndex,
+                    demand.share(),
+                    demand.pulls(),
+                    demand.small() ? Protocol.HTTP1 : Protocol.HTTP2,
+                    roles.get(index),
                     new AccountRange(firstId, (int) (endId - firstId))));
             firstId = endId;
         }
         ownBanks = banks.stream()
-                .filter(bank -> bank.generatorIndex() == group.index())
+                .filter(bank -> bank.roles().getOwner() == group.index())
                 .toList();
         firstAccountIds =
                 banks.stream().mapToLong(bank -> bank.accounts().firstId()).toArray();
+    }
+
+    private static List<BankRoles.Demand> computeDemands(int bankCount, double pullFraction) {
+        List<BankRoles.Demand> demands = new ArrayList<>();
+        double remainingShare = 1;
+        for (double share : computeShares(bankCount)) {
+            int index = demands.size();
+            demands.add(new BankRoles.Demand(
+                    share,
+                    Math.ceil((index + 1) * pullFraction) > Math.ceil(index * pullFraction),
+                    remainingShare - share / 2 < HTTP1_SHARE));
+            remainingShare -= share;
+        }
+        return demands;
     }
 
     /** Returns about twice the connections that all generators together have at that rate, because a fault adds many. */
@@ -71,16 +92,45 @@ public final class BankPopulation {
 
     /** Returns the fraction of all payments that this generator sends. */
     public double getOwnShare() {
-        return ownBanks.size() == banks.size()
-                ? 1
-                : ownBanks.stream().mapToDouble(Bank::share).sum();
+        return Arrays.stream(ownShares).sum();
+    }
+
+    /**
+     * Returns by worker and bank the fraction of all payments that the worker sends for the bank. A bank sends from as few workers as
+     * an even load allows, because each has its own connections.
+     */
+    double[][] divideOwnShares(int workerCount) {
+        double[][] shares = new double[workerCount][banks.size()];
+        double[] smallShares = new double[workerCount];
+        List<Bank> largeBanks = new ArrayList<>();
+        for (Bank bank : banks) {
+            double share = ownShares[bank.index()];
+            if (bank.protocol() == Protocol.HTTP1) {
+                shares[BankRoles.addToMinimum(smallShares, share)][bank.index()] = share;
+            } else if (share > 0) {
+                largeBanks.add(bank);
+            }
+        }
+        // The large banks' shares are consecutive intervals, of which each worker gets an equal length.
+        double workerShare =
+                largeBanks.stream().mapToDouble(bank -> ownShares[bank.index()]).sum() / workerCount;
+        double start = 0;
+        for (Bank bank : largeBanks) {
+            double end = start + ownShares[bank.index()];
+            for (int worker = 0; worker < workerCount; worker++) {
+                shares[worker][bank.index()] =
+                        Math.max(0, Math.min(end, (worker + 1) * workerShare) - Math.max(start, worker * workerShare));
+            }
+            start = end;
+        }
+        return shares;
     }
 
     List<Bank> getBanks() {
         return banks;
     }
 
-    /** Returns the banks that receive in this generator. */
+    /** Returns the banks whose settings this generator changes, and whose endpoints it has. */
     List<Bank> getOwnBanks() {
         return ownBanks;
     }
@@ -97,8 +147,7 @@ public final class BankPopulation {
                 excessShares, site -> site == 0 ? -BUSIEST_SITE_SHARE : (BUSIEST_SITE_SHARE - 1) / (siteCount - 1));
         int[] siteIndexes = new int[banks.size()];
         for (Bank bank : banks) {
-            siteIndexes[bank.index()] = findMinimumIndex(excessShares);
-            excessShares[siteIndexes[bank.index()]] += bank.share();
+            siteIndexes[bank.index()] = BankRoles.addToMinimum(excessShares, bank.share());
         }
         return siteIndexes;
     }
@@ -124,13 +173,5 @@ public final class BankPopulation {
                 .toArray();
         double totalWeight = Arrays.stream(weights).sum();
         return Arrays.stream(weights).map(weight -> weight / totalWeight).toArray();
-    }
-
-    private static int findMinimumIndex(double[] values) {
-        int minimumIndex = 0;
-        for (int index = 1; index < values.length; index++) {
-            minimumIndex = values[index] < values[minimumIndex] ? index : minimumIndex;
-        }
-        return minimumIndex;
     }
 }

@@ -36,7 +36,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The credit approval endpoints of all banks, for the connections of one worker. A post's path names its bank. */
+/** The credit approval endpoints of all banks, for the connections of one worker. A post's path names its bank, or is that of other generators' receipts. */
 @ChannelHandler.Sharable
 final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int MAX_BODY_BYTES = 2 << 20;
@@ -51,10 +51,12 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
 
     private final BankWorker worker;
     private final Map<String, Bank> banksByPath;
-    private final Map<Bank, SignatureVerifier> verifiers = new HashMap<>();
+    private final String receiptsPath;
+    private final Map<Integer, SignatureVerifier> verifiers = new HashMap<>();
 
     EndpointHandler(BankWorker worker) {
         this.worker = worker;
+        receiptsPath = ReceiptSender.getPath(worker.getContext().config().group());
         banksByPath = worker.getContext().config().population().getOwnBanks().stream()
                 .collect(Collectors.toMap(EndpointHandler::getPath, bank -> bank));
     }
@@ -95,7 +97,12 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest post) throws IOException {
         long nowNanos = System.nanoTime();
         Bank bank = banksByPath.get(post.uri());
-        if (bank == null) {
+        if (post.uri().equals(receiptsPath)) {
+            while (post.content().isReadable()) {
+                worker.getContext().lines().recordForeignReceipt(ReceiptReport.readFrom(post.content()));
+            }
+            sendResponse(context, HttpResponseStatus.OK, "");
+        } else if (bank == null) {
             sendResponse(context, HttpResponseStatus.NOT_FOUND, "");
         } else if (!hasValidSignature(bank, post)) {
             worker.getContext()
@@ -127,11 +134,9 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         return time.lookingAt()
                 && verifiers
                         .computeIfAbsent(
-                                bank,
-                                _ -> new SignatureVerifier(worker.getContext()
-                                        .credentialsByBank()
-                                        .get(bank.index())
-                                        .signingSecret()))
+                                bank.index(),
+                                _ -> new SignatureVerifier(
+                                        worker.getContext().getCredentials(bank).signingSecret()))
                         .isValid(header, ByteBufUtil.getBytes(post.content()), Long.parseLong(time.group(1)));
     }
 
@@ -162,8 +167,8 @@ final class EndpointHandler extends SimpleChannelInboundHandler<FullHttpRequest>
                 dueNanos = Math.max(
                         dueNanos,
                         worker.getContext()
-                                .records()
-                                .putFirstDecision(reference, nowNanos, delayNanos)
+                                .lines()
+                                .decidePostedRequest(reference, message, nowNanos, delayNanos)
                                 .dueNanos());
                 verdicts.append("{\"transfer_id\":\"")
                         .append(message.transferId)

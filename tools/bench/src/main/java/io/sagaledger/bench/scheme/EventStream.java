@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 
-/** Reads one bank's {@code /v1/events}, and resumes it from its last cursor. */
+/** Reads one partition of a bank's {@code /v1/events}, and resumes it from its last cursor. */
 final class EventStream implements LineStream.Listener {
     private enum Field {
         OTHER,
@@ -29,10 +29,14 @@ final class EventStream implements LineStream.Listener {
 
     private final Bank bank;
     private final BankWorker worker;
+    private final String partitionQuery;
     private String cursor;
     private int responseCount;
 
-    EventStream(Bank bank, BankWorker worker, String cursor) {
+    EventStream(Bank bank, int partition, BankWorker worker, String cursor) {
+        int partitionCount = bank.roles().followers().size();
+        partitionQuery =
+                partitionCount == 1 ? "" : "&partition=%d&partition_count=%d".formatted(partition, partitionCount);
         this.bank = bank;
         this.worker = worker;
         this.cursor = cursor;
@@ -40,7 +44,7 @@ final class EventStream implements LineStream.Listener {
 
     @Override
     public String getPath() {
-        return "/v1/events?cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8);
+        return "/v1/events?cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8) + partitionQuery;
     }
 
     @Override

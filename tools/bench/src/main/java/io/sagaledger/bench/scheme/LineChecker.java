@@ -7,38 +7,83 @@ import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.metrics.ViolationLog;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each answer, request, notice and event when it arrives, and records it. Thread-safe. */
 final class LineChecker {
+    static final long UNKNOWN_DELAY = -1;
+
+    /** Passes a receipt to the {@link #recordForeignReceipt} of the generator that sent the payment. */
+    @FunctionalInterface
+    interface ForeignReceiptSink {
+        void addReceipt(int generatorIndex, ReceiptReport report);
+    }
+
+    private final SchemeConfig config;
     private final GeneratorGroup group;
     private final FeeSchedule fees;
     private final PaymentRecords records;
+    private final ForeignReceiptSink foreignReceipts;
     private final ViolationLog violationLog;
-
-    /** By the generator that sent the payments: the events that this generator's banks got as their payers. */
-    private final List<EventDigest> payerEventDigests;
-
     private final LongAdder receiptCount = new LongAdder();
 
-    LineChecker(GeneratorGroup group, FeeSchedule fees, PaymentRecords records, ViolationLog violationLog) {
-        this.group = group;
+    LineChecker(
+            SchemeConfig config,
+            FeeSchedule fees,
+            PaymentRecords records,
+            ForeignReceiptSink foreignReceipts,
+            ViolationLog violationLog) {
+        this.config = config;
         this.fees = fees;
         this.records = records;
+        this.foreignReceipts = foreignReceipts;
         this.violationLog = violationLog;
-        payerEventDigests =
-                Stream.generate(EventDigest::new).limit(group.count()).toList();
+        group = config.group();
     }
 
-    EventDigest getPayerEventDigest(int generatorIndex) {
-        return payerEventDigests.get(generatorIndex);
+    /** Returns the delay that the payee's bank drew, or {@link #UNKNOWN_DELAY} until another generator's endpoint has reported it. */
+    long findDelayNanos(PaymentReference reference) {
+        PaymentRecords.Decision decision = records.findDecision(reference);
+        if (decision != null) {
+            return decision.delayNanos();
+        }
+        return config.getBank(reference.payeeBankIndex()).pulls() ? reference.computePullDelayNanos() : UNKNOWN_DELAY;
     }
 
-    /** Returns the number of distinct lines that the banks have received. */
+    /** Records the request in a post to an endpoint, which has passed {@link #checkMessage}, and returns the payment's first decision. */
+    PaymentRecords.Decision decidePostedRequest(
+            PaymentReference reference, Result request, long nowNanos, long delayNanos) {
+        PaymentRecords.Decision decision = records.putFirstDecision(reference, nowNanos, delayNanos);
+        if (reference.generatorIndex() != group.index()) {
+            var outcome = new Outcome(
+                    Observation.ACKNOWLEDGED, Outcome.fromResult(request).idHash());
+            foreignReceipts.addReceipt(
+                    reference.generatorIndex(),
+                    new ReceiptReport(
+                            reference.workerIndex(),
+                            reference.sequence(),
+                            PaymentRecords.Receipt.REQUEST,
+                            outcome,
+                            true,
+                            decision.delayNanos()));
+        }
+        return decision;
+    }
+
+    /** Records a line that another generator's bank has received about a payment of this one. */
+    void recordForeignReceipt(ReceiptReport report) {
+        if (report.delayNanos() > 0) {
+            records.putForeignDelay(group.index(), report.workerIndex(), report.sequence(), report.delayNanos());
+        }
+        String expected = recordOwnReceipt(report);
+        if (expected != null) {
+            violationLog.addViolation("line at another generator: expected %s, got %s".formatted(expected, report));
+        }
+    }
+
+    /** Returns the number of distinct lines that banks have received about this generator's payments. */
     long getReceiptCount() {
         return receiptCount.sum();
     }
@@ -106,7 +151,7 @@ final class LineChecker {
         if (reference.isDeclined() == approved) {
             return approved ? "the decline of the payee's bank" : "the approval of the payee's bank";
         }
-        if (reference.generatorIndex() != group.index()) {
+        if (!config.getBank(reference.payeeBankIndex()).roles().isOnlyReceiver(group.index())) {
             return null;
         }
         PaymentRecords.Decision decision = records.findDecision(reference);
@@ -161,18 +206,24 @@ final class LineChecker {
 
     private @Nullable String recordLine(
             PaymentReference reference, PaymentRecords.Receipt receipt, Outcome outcome, boolean mayRepeat) {
-        PaymentRecords.Receipts earlier = records.addReceipt(reference, receipt, outcome);
-        if (earlier.contradicts(outcome)) {
+        var report = new ReceiptReport(reference.workerIndex(), reference.sequence(), receipt, outcome, mayRepeat, 0);
+        if (reference.generatorIndex() == group.index()) {
+            return recordOwnReceipt(report);
+        }
+        foreignReceipts.addReceipt(reference.generatorIndex(), report);
+        return null;
+    }
+
+    private @Nullable String recordOwnReceipt(ReceiptReport report) {
+        PaymentRecords.Receipts earlier = records.addReceipt(
+                group.index(), report.workerIndex(), report.sequence(), report.receipt(), report.outcome());
+        if (earlier.contradicts(report.outcome())) {
             return "the id and the outcome of the earlier lines";
         }
-        if (earlier.contains(receipt)) {
-            return mayRepeat ? null : "each transfer once on a stream that has not resumed";
+        if (earlier.contains(report.receipt())) {
+            return report.mayRepeat() ? null : "each transfer once on a stream that has not resumed";
         }
         receiptCount.increment();
-        if (receipt == PaymentRecords.Receipt.PAYER_EVENT && reference.generatorIndex() != group.index()) {
-            getPayerEventDigest(reference.generatorIndex())
-                    .addEvent(reference.workerIndex(), reference.sequence(), outcome);
-        }
         return null;
     }
 }

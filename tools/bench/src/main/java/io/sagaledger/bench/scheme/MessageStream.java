@@ -70,7 +70,7 @@ final class MessageStream implements LineStream.Listener {
         if (reference != null && message.type == MessageType.APPROVE_CREDIT) {
             long dueNanos = worker.getContext()
                     .records()
-                    .putFirstDecision(reference, nowNanos, BankWorker.drawDelayNanos(worker.getRandom()))
+                    .putFirstDecision(reference, nowNanos, reference.computePullDelayNanos())
                     .dueNanos();
             var request = new SubmitCreditVerdict(
                     message.transferId, message.epoch, reference.isDeclined() ? PaymentReference.DECLINE_CODE : null);

@@ -5,12 +5,12 @@ import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.load.MeasuredOperation;
 import io.sagaledger.bench.metrics.LatencyKind;
-import java.util.Objects;
 
 /** One line of a bank's request. Its latency excludes the delay that the payee's bank drew when it was first asked. */
 final class PaymentOperation extends MeasuredOperation {
     private final PayerSession session;
     private final PaymentReference reference;
+    private long answerNanos;
 
     PaymentOperation(PayerSession session, PaymentPlanner.Payment payment, long scheduledNanos) {
         super(payment.request(), scheduledNanos, LatencyKind.TRANSFER, session.recorder());
@@ -45,13 +45,31 @@ final class PaymentOperation extends MeasuredOperation {
             recordUnaffectedMiss();
             return;
         }
-        long endNanos = nowNanos
-                - Objects.requireNonNull(session.records().findDecision(reference))
-                        .delayNanos();
+        answerNanos = nowNanos;
+        if (!tryRecordLatency()) {
+            session.unmeasuredPayments().add(this);
+        }
+    }
+
+    /** Returns false while the delay of the payee's bank is unknown. */
+    boolean tryRecordLatency() {
+        long delayNanos = session.lines().findDelayNanos(reference);
+        if (delayNanos == LineChecker.UNKNOWN_DELAY) {
+            return false;
+        }
+        long endNanos = answerNanos - delayNanos;
+        if (endNanos - getScheduledNanos() < 0) {
+            session.recorder()
+                    .violationLog()
+                    .addViolation("request=%s: expected no outcome within the payee's delay_ns=%d"
+                            .formatted(getRequest(), delayNanos));
+            return true;
+        }
         recordLatency(endNanos);
         if (session.faults().isUnaffected(reference, getFirstSiteIndex())) {
             recordLatency(LatencyKind.UNAFFECTED_TRANSFER, endNanos);
         }
+        return true;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sagaledger.bench.client.ApiRequest.CreatePayment;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
 import io.sagaledger.bench.client.JsonLineReader;
+import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.load.CounterRandom;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -52,17 +53,13 @@ final class PaymentPlanner {
     PaymentPlanner(SchemeConfig config, int workerIndex) {
         this.config = config;
         this.workerIndex = workerIndex;
-        streamIndex = 3 * ((long) config.group().index() * config.workerCount() + workerIndex);
-        payerBankSampler = AliasMethodDiscreteSampler.of(
-                random,
-                config.population().getBanks().stream()
-                        .mapToDouble(bank -> config.getPayerShare(bank, workerIndex))
-                        .toArray());
+        streamIndex = 3
+                * ((long) workerIndex * GeneratorGroup.MAX_COUNT
+                        + config.group().index());
+        payerBankSampler = AliasMethodDiscreteSampler.of(random, config.computePayerShares(workerIndex));
         payeeBankSampler = AliasMethodDiscreteSampler.of(
                 random,
-                config.population().getOwnBanks().stream()
-                        .mapToDouble(Bank::share)
-                        .toArray());
+                config.population().getBanks().stream().mapToDouble(Bank::share).toArray());
     }
 
     /** Returns the request that has the payment with this sequence. */
@@ -108,7 +105,7 @@ final class PaymentPlanner {
 
     private Bank selectPayeeBank(long sequence) {
         random.moveTo(config.seed(), streamIndex + 2, sequence);
-        return config.population().getOwnBanks().get(payeeBankSampler.sample());
+        return config.getBank(payeeBankSampler.sample());
     }
 
     private CreateSaga planSaga(Bank payerBank, Bank payeeBank) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the banks of this generator have received about each payment, in 16 B. Thread-safe. */
+/** The lines that all banks have received about this generator's payments, and the decisions of its banks, in 16 B per payment. Thread-safe. */
 final class PaymentRecords {
     /** The kinds of line that a bank receives. */
     enum Receipt {
@@ -72,9 +72,18 @@ final class PaymentRecords {
 
     /** Stores a decision unless the payment has one, and returns the stored one. */
     Decision putFirstDecision(PaymentReference reference, long nowNanos, long delayNanos) {
+        return putFirstDecision(getArray(reference), reference.sequence(), nowNanos, delayNanos);
+    }
+
+    /** Stores the delay that another generator's endpoint has drawn. Its due time is unknown here, and stored as a lower bound. */
+    void putForeignDelay(int generatorIndex, int workerIndex, long sequence, long delayNanos) {
+        var _ = putFirstDecision(getArray(generatorIndex, workerIndex), sequence, originNanos, delayNanos);
+    }
+
+    private Decision putFirstDecision(GrowingLongArray array, long sequence, long nowNanos, long delayNanos) {
         long delayMicros = Math.clamp(delayNanos / NANOS_PER_MICROSECOND, 1, DELAY_MASK);
         long bits = (((nowNanos - originNanos) / NANOS_PER_MICROSECOND + delayMicros) << DELAY_BITS) | delayMicros;
-        long earlierBits = getArray(reference).compareAndExchange(2 * reference.sequence(), 0, bits);
+        long earlierBits = array.compareAndExchange(2 * sequence, 0, bits);
         return unpackDecision(earlierBits == 0 ? bits : earlierBits);
     }
 
@@ -86,9 +95,9 @@ final class PaymentRecords {
     }
 
     /** Records a line unless it contradicts the earlier ones, and returns those. */
-    Receipts addReceipt(PaymentReference reference, Receipt receipt, Outcome outcome) {
-        GrowingLongArray array = getArray(reference);
-        long index = 2 * reference.sequence() + 1;
+    Receipts addReceipt(int generatorIndex, int workerIndex, long sequence, Receipt receipt, Outcome outcome) {
+        GrowingLongArray array = getArray(generatorIndex, workerIndex);
+        long index = 2 * sequence + 1;
         long addedBits = receipt.getBit() | Receipts.fromOutcome(outcome).bits();
         while (true) {
             var earlier = new Receipts(array.getValue(index));

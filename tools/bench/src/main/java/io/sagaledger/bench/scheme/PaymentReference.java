@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.Result;
 import java.util.HexFormat;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,11 @@ record PaymentReference(
 
     boolean isDeclined() {
         return Long.remainderUnsigned(checksum, PAYMENTS_PER_DECLINE) == 0;
+    }
+
+    /** A bank that pulls draws one delay per line. It follows from the checksum, so all generators know it. */
+    long computePullDelayNanos() {
+        return BankWorker.drawDelayNanos(new SplittableRandom(checksum));
     }
 
     String formatText() {

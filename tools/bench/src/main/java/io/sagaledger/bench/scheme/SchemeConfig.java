@@ -1,7 +1,6 @@
 package io.sagaledger.bench.scheme;
 
 import io.sagaledger.bench.check.AccountRange;
-import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.GeneratorGroup;
 import java.net.InetSocketAddress;
@@ -33,17 +32,8 @@ public record SchemeConfig(
         return population.getBanks().get(bankIndex);
     }
 
-    /** A bank with HTTP/1.1 sends from one worker, so that it has one pool of connections. A larger one sends from all. */
-    double getPayerShare(Bank bank, int workerIndex) {
-        if (bank.protocol() == Protocol.HTTP2) {
-            return bank.share() / workerCount;
-        }
-        return bank.index() % workerCount == workerIndex ? bank.share() : 0;
-    }
-
-    double getWorkerShare(int workerIndex) {
-        return population.getBanks().stream()
-                .mapToDouble(bank -> getPayerShare(bank, workerIndex))
-                .sum();
+    /** Returns by bank the fraction of all payments that the worker sends for it. */
+    double[] computePayerShares(int workerIndex) {
+        return population.divideOwnShares(workerCount)[workerIndex];
     }
 }

@@ -10,17 +10,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** What all workers of {@code scheme} share. Thread-safe. */
 record SchemeContext(
         SchemeConfig config,
         ClusterAccess cluster,
-        List<OperatorApi.Credentials> credentialsByBank,
+        Map<Integer, OperatorApi.Credentials> credentialsByBank,
         List<Integer> homeSitesByBank,
         FaultScope faults,
         PaymentRecords records,
         LineChecker lines,
+        ReceiptSender receipts,
         ViolationLog violationLog) {
     private static final int MIN_POOL_SIZE = 12;
 
@@ -30,11 +33,16 @@ record SchemeContext(
      */
     private static final double POOL_SIZE_PER_RATE = 1.5;
 
-    String getToken(Bank bank) {
-        return credentialsByBank.get(bank.index()).token();
+    /** This generator must have a role in {@code bank}. */
+    OperatorApi.Credentials getCredentials(Bank bank) {
+        return Objects.requireNonNull(credentialsByBank.get(bank.index()));
     }
 
-    /** Returns where a bank sends its payments and reads, if this generator sends {@code rate} payments per second for all banks. */
+    String getToken(Bank bank) {
+        return getCredentials(bank).token();
+    }
+
+    /** Returns where a bank sends its payments and reads, if all generators send {@code rate} payments per second. */
     Affinity getRequestAffinity(Bank bank, double rate) {
         int siteIndex = homeSitesByBank.get(bank.index());
         if (bank.protocol() == Protocol.HTTP2) {
@@ -42,19 +50,20 @@ record SchemeContext(
         }
         return new Affinity(
                 siteIndex,
-                getHomeAffinity(bank).nodes(),
+                getHomeAffinity(bank, 0).nodes(),
                 MIN_POOL_SIZE + (int) (POOL_SIZE_PER_RATE * rate * bank.share()));
     }
 
-    Affinity getHomeAffinity(Bank bank) {
-        return createAffinity(bank, homeSitesByBank.get(bank.index()));
+    Affinity getHomeAffinity(Bank bank, int part) {
+        return createAffinity(bank, homeSitesByBank.get(bank.index()), part);
     }
 
-    /** Lists the nodes of the site first. Each bank has its own order, so that the banks of a failed node spread over the others. */
-    Affinity createAffinity(Bank bank, int siteIndex) {
+    /** Lists the nodes of the site first. Each bank has its own order, so that the banks of a failed node spread over the others. Consecutive parts of a bank start at different nodes. */
+    Affinity createAffinity(Bank bank, int siteIndex, int part) {
         List<Node> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, new SplittableRandom(bank.index()));
         nodes.sort(Comparator.comparing(node -> node.siteIndex() != siteIndex));
+        Collections.rotate(nodes.subList(0, cluster.getSites().get(siteIndex).size()), -part);
         return new Affinity(siteIndex, List.copyOf(nodes));
     }
 }

@@ -21,7 +21,9 @@ import io.sagaledger.bench.load.Recorder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -77,11 +79,18 @@ final class SchemeDriver implements Scenario.Driver {
         var address = new InetSocketAddress(
                 config.approvalAddress().getHostString(),
                 config.approvalAddress().getPort());
-        new BankRegistration(config, environment.admin())
-                .enableApprovals(EndpointHandler.startServer(address, environment.workers(), workers));
+        int port = EndpointHandler.startServer(address, environment.workers(), workers);
+        new BankRegistration(config, environment.admin()).registerEndpoints(port);
         if (config.caps() != CapUsage.NONE) {
-            new BankCaps(config, environment.admin())
-                    .putCaps(getPeakRate() / config.population().getOwnShare());
+            new BankCaps(config, environment.admin()).putCaps(getPeakRate());
+        }
+        if (config.group().count() > 1) {
+            context.receipts()
+                    .startSending(config.group()
+                            .exchangeAddress(
+                                    environment.admin(),
+                                    config.currency(),
+                                    new InetSocketAddress(address.getAddress(), port)));
         }
         environment.clients().health().startHealthChecks();
         openStreams();
@@ -101,12 +110,15 @@ final class SchemeDriver implements Scenario.Driver {
         var session = new PayerSession(
                 paymentsByWorker.get(workerIndex),
                 payers,
-                context.records(),
+                new ArrayDeque<>(),
                 context.lines(),
                 context.faults(),
                 config.caps(),
                 recorder);
-        double share = config.getWorkerShare(workerIndex);
+        worker.getLoadWorker()
+                .addTickListener(_ -> session.unmeasuredPayments().removeIf(PaymentOperation::tryRecordLatency));
+        double share = Arrays.stream(config.computePayerShares(workerIndex)).sum()
+                / config.population().getOwnShare();
         RandomGenerator random = worker.getRandom();
         var payments = new PaymentTraffic(
                 session,
@@ -120,11 +132,13 @@ final class SchemeDriver implements Scenario.Driver {
         };
     }
 
+    /** Returns the highest rate of all generators together. */
     private double getPeakRate() {
         return phases.stream()
-                .mapToDouble(phase -> phase.rate() * phase.bursts().factor())
-                .max()
-                .orElseThrow();
+                        .mapToDouble(phase -> phase.rate() * phase.bursts().factor())
+                        .max()
+                        .orElseThrow()
+                / config.population().getOwnShare();
     }
 
     @Override
@@ -157,26 +171,13 @@ final class SchemeDriver implements Scenario.Driver {
         for (int workerIndex = 0; workerIndex < config.workerCount(); workerIndex++) {
             SentPayments payments = paymentsByWorker.get(workerIndex);
             for (long sequence = 0; sequence < payments.getPaymentCount(); sequence++) {
-                checker.checkPayment(
-                        workerIndex,
-                        sequence,
-                        payments.getPlanner().planRequest(sequence).payerBank(),
-                        payments.getOutcome(sequence));
+                checker.checkPayment(workerIndex, sequence, payments.getOutcome(sequence));
             }
         }
-        List<Long> counts = group.exchangeValues(
-                environment.admin(),
-                config.currency(),
-                "event_count",
-                index -> checker.getExpectedDigest(index).getCount());
-        List<Long> hashes = group.exchangeValues(
-                environment.admin(),
-                config.currency(),
-                "event_hash",
-                index -> checker.getExpectedDigest(index).getHash());
-        for (int index = 0; index < group.count(); index++) {
-            checker.checkPayerEvents(index, counts.get(index), hashes.get(index));
-        }
+        // The others need this generator's streams until their checks end, and its endpoint until their posts end.
+        group.waitForAll(environment.admin(), config.currency(), "deliveries");
+        context.receipts().stopSending();
+        group.waitForAll(environment.admin(), config.currency(), "receipts");
     }
 
     @Override
@@ -188,19 +189,25 @@ final class SchemeDriver implements Scenario.Driver {
         }
     }
 
-    /** Opens each bank's event stream and, if it pulls, one message stream per site. Consecutive streams get different workers. */
+    /** Opens this generator's event and message streams. Consecutive streams get different workers. */
     private void openStreams() throws IOException, InterruptedException {
         String cursor = environment.admin().getLatestEventCursor();
+        int generatorIndex = config.group().index();
         List<LineStream> opening = new ArrayList<>();
         int streamCount = 0;
-        for (Bank bank : config.population().getOwnBanks()) {
-            BankWorker eventWorker = workers.get(streamCount++ % workers.size());
-            opening.add(eventWorker.openStream(
-                    bank, context.getHomeAffinity(bank), new EventStream(bank, eventWorker, cursor)));
-            for (int siteIndex = 0;
-                    bank.pulls() && siteIndex < context.cluster().getSites().size();
-                    siteIndex++) {
-                opening.add(openMessageStream(bank, siteIndex, workers.get(streamCount++ % workers.size())));
+        for (Bank bank : config.population().getBanks()) {
+            for (int partition : BankRoles.listParts(bank.roles().followers(), generatorIndex)) {
+                BankWorker worker = workers.get(streamCount++ % workers.size());
+                opening.add(worker.openStream(
+                        bank,
+                        // The last nodes in the bank's order, because its message streams have the first.
+                        context.getHomeAffinity(bank, -1 - partition),
+                        new EventStream(bank, partition, worker, cursor)));
+            }
+            for (int part : BankRoles.listParts(bank.pulls() ? bank.roles().receivers() : List.of(), generatorIndex)) {
+                for (int siteIndex = 0; siteIndex < context.cluster().getSites().size(); siteIndex++) {
+                    opening.add(openMessageStream(bank, siteIndex, part, workers.get(streamCount++ % workers.size())));
+                }
             }
             if (opening.size() >= STREAMS_OPENED_AT_ONCE) {
                 waitUntilOpen(opening);
@@ -209,8 +216,8 @@ final class SchemeDriver implements Scenario.Driver {
         waitUntilOpen(opening);
     }
 
-    private LineStream openMessageStream(Bank bank, int siteIndex, BankWorker worker) {
-        Affinity affinity = context.createAffinity(bank, siteIndex);
+    private LineStream openMessageStream(Bank bank, int siteIndex, int part, BankWorker worker) {
+        Affinity affinity = context.createAffinity(bank, siteIndex, part);
         FailoverClient client = worker.getLoadWorker()
                 .createClient(ClientConfig.createForBank(context.getToken(bank), Protocol.BATCH, affinity));
         List<Node> siteNodes = affinity.nodes().stream()

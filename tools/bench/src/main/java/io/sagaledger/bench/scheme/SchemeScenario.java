@@ -59,6 +59,7 @@ public record SchemeScenario(SchemeConfig config, List<Phase> phases) implements
                 .boxed()
                 .toList();
         var records = new PaymentRecords(System.nanoTime());
+        var receipts = new ReceiptSender(config.group(), environment.violationLog());
         var context = new SchemeContext(
                 config,
                 cluster,
@@ -66,7 +67,8 @@ public record SchemeScenario(SchemeConfig config, List<Phase> phases) implements
                 homeSites,
                 new FaultScope(config.faults(), cluster.getNodes()),
                 records,
-                new LineChecker(config.group(), getFees(), records, environment.violationLog()),
+                new LineChecker(config, getFees(), records, receipts, environment.violationLog()),
+                receipts,
                 environment.violationLog());
         return new SchemeDriver(context, environment, phases);
     }

@@ -21,6 +21,7 @@ class DeliveryCheckerTest {
 
     @ParameterizedTest
     @CsvSource({
+        "false, REQUEST",
         "false, NOTICE",
         "false, PAYER_EVENT",
         "false, PAYEE_EVENT",
@@ -32,11 +33,10 @@ class DeliveryCheckerTest {
             throws IOException, InterruptedException {
         PaymentPlanner.Payment payment = fixture.findAnsweredPayment(declined);
         Outcome outcome = Outcome.fromResult(SchemeFixture.createTransfer(payment));
-        EnumSet.complementOf(EnumSet.of(omitted))
-                .forEach(receipt -> fixture.records.addReceipt(payment.reference(), receipt, outcome));
+        EnumSet.complementOf(EnumSet.of(omitted)).forEach(receipt -> fixture.addReceipt(payment, receipt, outcome));
 
         checkPayment(createChecker(fixture), payment, outcome);
-        fixture.records.addReceipt(payment.reference(), omitted, outcome);
+        fixture.addReceipt(payment, omitted, outcome);
         checkPayment(createChecker(fixture), payment, outcome);
 
         fixture.assertViolation("no bank got its " + omitted);
@@ -48,8 +48,7 @@ class DeliveryCheckerTest {
             throws IOException, InterruptedException {
         PaymentPlanner.Payment payment = fixture.findAnsweredPayment(false);
         Outcome outcome = Outcome.fromResult(SchemeFixture.createTransfer(payment));
-        EnumSet.allOf(PaymentRecords.Receipt.class)
-                .forEach(receipt -> fixture.records.addReceipt(payment.reference(), receipt, outcome));
+        EnumSet.allOf(PaymentRecords.Receipt.class).forEach(receipt -> fixture.addReceipt(payment, receipt, outcome));
 
         checkPayment(createChecker(fixture), payment, new Outcome(observation, outcome.idHash()));
 
@@ -57,30 +56,37 @@ class DeliveryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"correct, 0", "missing, 1", "compensated, 1"})
-    void comparesPayerEventsWithTheGeneratorThatSentThePayment(String event, int violationCount)
+    @CsvSource({"correct, 0", "missing, 1", "compensated, 1", "repeated, 1"})
+    void checksPayerEventThatAnotherGeneratorReceived(String event, int violationCount)
             throws IOException, InterruptedException {
         try (var sender = new SchemeFixture(new GeneratorGroup(0, 2, 7));
                 var follower = new SchemeFixture(new GeneratorGroup(1, 2, 7))) {
             PaymentPlanner.Payment payment = sender.findPayment(reference -> !reference.isDeclined()
-                    && sender.config.getBank(reference.payerBankIndex()).generatorIndex() == 1);
+                    && reference.payerBankIndex() != reference.payeeBankIndex()
+                    && sender.config.getBank(reference.payeeBankIndex()).roles().isOnlyReceiver(0));
             Result transfer = SchemeFixture.createTransfer(payment);
-            DeliveryChecker senderChecker = createChecker(sender);
-            senderChecker.checkPayment(
-                    0, payment.reference().sequence(), sender.getPayerBank(payment), Outcome.fromResult(transfer));
+            Outcome outcome = Outcome.fromResult(transfer);
+            EnumSet.complementOf(EnumSet.of(PaymentRecords.Receipt.PAYER_EVENT))
+                    .forEach(receipt -> sender.addReceipt(payment, receipt, outcome));
             if (event.equals("compensated")) {
                 SchemeFixture.compensateTransfer(transfer, "expired", "");
             }
-            if (!event.equals("missing")) {
+            int eventCount = switch (event) {
+                case "missing" -> 0;
+                case "repeated" -> 2;
+                default -> 1;
+            };
+            for (int count = 0; count < eventCount; count++) {
                 follower.lines.checkEvent(sender.getPayerBank(payment), transfer, false, System.nanoTime());
             }
 
-            EventDigest expected = senderChecker.getExpectedDigest(1);
-            createChecker(follower).checkPayerEvents(0, expected.getCount(), expected.getHash());
+            follower.sendReceipts(sender);
+            if (!event.equals("compensated")) {
+                checkPayment(createChecker(sender), payment, outcome);
+            }
 
-            assertThat(follower.violationLog.getViolations())
-                    .hasSize(violationCount)
-                    .allMatch(text -> text.contains("expected count=1"));
+            assertThat(sender.violationLog.getViolations()).hasSize(violationCount);
+            assertThat(follower.violationLog.getViolations()).isEmpty();
         }
     }
 
@@ -91,6 +97,6 @@ class DeliveryCheckerTest {
 
     private void checkPayment(DeliveryChecker checker, PaymentPlanner.Payment payment, Outcome outcome)
             throws InterruptedException {
-        checker.checkPayment(0, payment.reference().sequence(), fixture.getPayerBank(payment), outcome);
+        checker.checkPayment(0, payment.reference().sequence(), outcome);
     }
 }

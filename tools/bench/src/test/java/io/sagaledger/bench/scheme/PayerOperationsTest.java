@@ -10,6 +10,7 @@ import io.sagaledger.bench.client.ApiRequest.ListEntries;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
@@ -43,6 +44,48 @@ class PayerOperationsTest {
         assertThat(summarizeLatency(LatencyKind.TRANSFER))
                 .isEqualTo(new LatencySummary(1, 0, 250.1, 250.1, 250.1, 250.1));
         assertThat(fixture.violationLog.getViolations()).isEmpty();
+    }
+
+    @Test
+    void measuresLatencyOnceAnotherGeneratorHasReportedTheDelay() throws IOException {
+        try (var sender = new SchemeFixture(new GeneratorGroup(0, 2, 7));
+                var receiver = new SchemeFixture(new GeneratorGroup(1, 2, 7))) {
+            PaymentPlanner.Payment payment = sender.findPayment(reference -> {
+                Bank payee = sender.config.getBank(reference.payeeBankIndex());
+                return !payee.pulls() && payee.roles().isOnlyReceiver(1);
+            });
+            var operation = new PaymentOperation(sender.session, payment, sender.startNanos);
+            operation.onAnswer(SchemeFixture.createTransfer(payment), sender.startNanos + 5 * SchemeFixture.SECOND / 4);
+            assertThat(sender.session.unmeasuredPayments()).containsExactly(operation);
+
+            receiver.lines.decidePostedRequest(
+                    payment.reference(),
+                    SchemeFixture.createMessage(payment, "approve_credit"),
+                    receiver.startNanos,
+                    SchemeFixture.SECOND);
+            receiver.sendReceipts(sender);
+
+            assertThat(operation.tryRecordLatency()).isTrue();
+            assertThat(sender.recorder.timeline().getSecond(0).summarizeLatency(LatencyKind.TRANSFER))
+                    .isEqualTo(new LatencySummary(1, 0, 250.1, 250.1, 250.1, 250.1));
+        }
+    }
+
+    @Test
+    void reportsOutcomeWithinTheDelayOfAnotherGeneratorsBank() throws IOException {
+        try (var sender = new SchemeFixture(new GeneratorGroup(0, 2, 7))) {
+            PaymentPlanner.Payment payment = sender.findPayment(reference -> {
+                Bank payee = sender.config.getBank(reference.payeeBankIndex());
+                return payee.pulls() && !payee.roles().isOnlyReceiver(0);
+            });
+
+            new PaymentOperation(sender.session, payment, sender.startNanos)
+                    .onAnswer(
+                            SchemeFixture.createTransfer(payment),
+                            sender.startNanos + payment.reference().computePullDelayNanos() - 1);
+
+            sender.assertViolation("no outcome within the payee's delay");
+        }
     }
 
     @Test

@@ -105,7 +105,7 @@ class ReceivingBankTest {
 
     @Test
     void eventStreamChecksTransfersAndResumesFromLastCursor() throws IOException {
-        var stream = new EventStream(bank, fixture.worker, "first");
+        var stream = new EventStream(bank, 0, fixture.worker, "first");
 
         stream.readLines(SchemeFixture.createReader("{\"transfer\":%s}\n{\"cursor\":\"a+b\"}\n"
                 .formatted(SchemeFixture.formatMessage(approved, "").strip())));

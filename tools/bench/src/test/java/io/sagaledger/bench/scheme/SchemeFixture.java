@@ -2,10 +2,15 @@ package io.sagaledger.bench.scheme;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
+import io.sagaledger.bench.check.Outcome;
 import io.sagaledger.bench.client.Affinity;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ClientConfig;
@@ -33,10 +38,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -50,6 +58,7 @@ final class SchemeFixture implements AutoCloseable {
     final RunClock clock = new RunClock(startNanos, 0);
     final Recorder recorder = new Recorder(new MetricsTimeline(clock), violationLog, new MissCauses());
     final PaymentRecords records = new PaymentRecords(startNanos);
+    final List<ReceiptReport> foreignReceipts = new ArrayList<>();
     final SchemeConfig config;
     final LineChecker lines;
     final PayerSession session;
@@ -70,7 +79,7 @@ final class SchemeFixture implements AutoCloseable {
         var accounts = new AccountRange(1, 1000);
         List<Fault> faults = Stream.of(faultTexts).map(Fault::parseFault).toList();
         config = new SchemeConfig(
-                new BankPopulation(10, 0.5, accounts, group),
+                new BankPopulation(10, 0.5, 100_000, accounts, group),
                 accounts,
                 group,
                 "bank-",
@@ -80,23 +89,27 @@ final class SchemeFixture implements AutoCloseable {
                 InetSocketAddress.createUnresolved("127.0.0.1", 0),
                 faults,
                 CapUsage.NONE);
-        lines = new LineChecker(group, FeeSchedule.OF_WORKLOADS, records, violationLog);
+        lines = new LineChecker(
+                config, FeeSchedule.OF_WORKLOADS, records, (_, report) -> foreignReceipts.add(report), violationLog);
         var scope = new FaultScope(faults, cluster.getNodes());
         var context = new SchemeContext(
                 config,
                 cluster,
-                Collections.nCopies(10, new OperatorApi.Credentials("token", SIGNING_SECRET)),
+                config.population().getBanks().stream()
+                        .collect(Collectors.toMap(
+                                Bank::index, _ -> new OperatorApi.Credentials("token", SIGNING_SECRET))),
                 Collections.nCopies(10, 0),
                 scope,
                 records,
                 lines,
+                new ReceiptSender(group, violationLog),
                 violationLog);
         worker = new BankWorker(context, pool.getWorker(0), new SplittableRandom(1));
         worker.startLoad(clock, recorder);
         session = new PayerSession(
                 new SentPayments(new PaymentPlanner(config, 0)),
                 new PayerClients(10, _ -> createUnflushedClient()),
-                records,
+                new ArrayDeque<>(),
                 lines,
                 scope,
                 config.caps(),
@@ -129,6 +142,21 @@ final class SchemeFixture implements AutoCloseable {
                 reference.isDeclined() == declined && reference.payerBankIndex() != reference.payeeBankIndex());
         records.putFirstDecision(payment.reference(), startNanos, SECOND);
         return payment;
+    }
+
+    /** Passes the receipts of {@code sender}'s payments to it, in their wire format. */
+    void sendReceipts(SchemeFixture sender) {
+        ByteBuf body = Unpooled.buffer();
+        foreignReceipts.forEach(report -> report.writeTo(body));
+        assertThat(body.readableBytes()).isEqualTo(foreignReceipts.size() * ReceiptReport.BYTES);
+        foreignReceipts.clear();
+        new EmbeddedChannel(new EndpointHandler(sender.worker))
+                .writeInbound(new DefaultFullHttpRequest(
+                        HttpVersion.HTTP_1_1, HttpMethod.POST, ReceiptSender.getPath(config.group()), body));
+    }
+
+    void addReceipt(PaymentPlanner.Payment payment, PaymentRecords.Receipt receipt, Outcome outcome) {
+        records.addReceipt(config.group().index(), 0, payment.reference().sequence(), receipt, outcome);
     }
 
     Bank getPayerBank(PaymentPlanner.Payment payment) {
