@@ -20,11 +20,6 @@
       <artifactId>woodstox-core</artifactId>
       <version>7.3.0</version>
     </dependency>
-    <dependency>
-      <groupId>org.iban4j</groupId>
-      <artifactId>iban4j</artifactId>
-      <version>3.2.11-RELEASE</version>
-    </dependency>
     <!-- An independent reader and writer of the same messages. -->
     <dependency>
       <groupId>com.prowidesoftware</groupId>

@@ -12,6 +12,7 @@ security:
   - bearerToken: []
 tags:
   - name: accounts
+  - name: aliases
   - name: transfers
   - name: streams
   - name: windows
@@ -774,6 +775,92 @@ paths:
         '200':
           description: Every shard enforces this availability.
           content: {application/json: {schema: {$ref: '#/components/schemas/Availability'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/aliases:
+    post:
+      operationId: createAlias
+      tags: [aliases]
+      summary: Give an account an alias (the account's participant, or the operator)
+      description: >-
+        An alias that exists gets 409 alias_exists, unless the key shows a retry.
+      parameters:
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AliasTarget'}}}
+      responses:
+        '200':
+          description: The alias.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Alias'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: listAliases
+      tags: [aliases]
+      summary: List the caller's aliases, or all for the operator, without their values
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+        - {name: participant, in: query, description: Only this participant's aliases., schema: {$ref: '#/components/schemas/ParticipantName'}}
+        - {name: limit, in: query, description: 100 by default., schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: A page, in an unspecified order.
+          content: {application/json: {schema: {$ref: '#/components/schemas/AliasPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/aliases/lookup:
+    post:
+      operationId: lookupAlias
+      tags: [aliases]
+      summary: Read an alias of any participant
+      description: >-
+        An unknown alias gets 404 alias_not_found. Beyond participant_alias_lookups_per_s the answer is 429.
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AliasName'}}}
+      responses:
+        '200':
+          description: The alias.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Alias'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/aliases/update:
+    post:
+      operationId: updateAlias
+      tags: [aliases]
+      summary: Move an alias to another account (its holder, or the operator)
+      description: >-
+        Only the operator can move it to another participant.
+      parameters:
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AliasTarget'}}}
+      responses:
+        '200':
+          description: No new payment uses the previous account.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Alias'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/aliases/delete:
+    post:
+      operationId: deleteAlias
+      tags: [aliases]
+      summary: Delete an alias (its holder, or the operator)
+      description: >-
+        An unknown alias gets 404 alias_not_found, unless the key shows a retry.
+      parameters:
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AliasName'}}}
+      responses:
+        '200':
+          description: No new payment uses the alias.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Alias'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/participants/{name}/caps/{currency}:
@@ -1789,13 +1876,50 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
         reason_code: {$ref: '#/components/schemas/ReasonCode'}
         timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 25000, description: By default 10000.}
-    NewTransfer:
+    AliasType: {type: string, enum: [iban, phone, email]}
+    AliasValue: {type: string, minLength: 1, maxLength: 254, description: In any spelling. A phone number starts with + and its country code.}
+    AliasName:
       type: object
       additionalProperties: false
-      required: [payer, payee, amount]
+      required: [type, value]
+      properties:
+        type: {$ref: '#/components/schemas/AliasType'}
+        value: {$ref: '#/components/schemas/AliasValue'}
+    AliasTarget:
+      type: object
+      additionalProperties: false
+      required: [type, value, account]
+      properties:
+        type: {$ref: '#/components/schemas/AliasType'}
+        value: {$ref: '#/components/schemas/AliasValue'}
+        account: {$ref: '#/components/schemas/AccountId'}
+    Alias:
+      type: object
+      additionalProperties: false
+      required: [type, hash, account, participant, version]
+      properties:
+        type: {$ref: '#/components/schemas/AliasType'}
+        value: {type: string, description: 'The normalized value of the request. Absent in a list, because only hash is stored.'}
+        hash: {type: string, description: 32 hexadecimal digits that identify the alias within this cluster.}
+        account: {type: integer, format: int64, nullable: true, description: Null once the alias is deleted.}
+        participant: {type: string, nullable: true, description: Null unless a participant holds the account.}
+        version: {type: integer, description: '1 after the creation, one more after each move, and 0 once it is deleted.'}
+    AliasPage:
+      type: object
+      additionalProperties: false
+      required: [aliases, next_cursor]
+      properties:
+        aliases: {type: array, items: {$ref: '#/components/schemas/Alias'}}
+        next_cursor: {type: string, nullable: true, description: Null on the last page.}
+    NewTransfer:
+      description: Has either payee or payee_alias.
+      type: object
+      additionalProperties: false
+      required: [payer, amount]
       properties:
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
+        payee_alias: {$ref: '#/components/schemas/AliasName'}
         amount: {$ref: '#/components/schemas/Amount'}
         timeout_ms: {type: integer, minimum: 1, maximum: 25000, description: Defaults to 10000.}
         reference: {$ref: '#/components/schemas/Reference'}
@@ -1821,12 +1945,14 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
         currency: {$ref: '#/components/schemas/Currency'}
     NewHold:
+      description: Has either payee or payee_alias.
       type: object
       additionalProperties: false
-      required: [payer, payee, amount, timeout_ms]
+      required: [payer, amount, timeout_ms]
       properties:
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
+        payee_alias: {$ref: '#/components/schemas/AliasName'}
         amount: {$ref: '#/components/schemas/Amount'}
         timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 7776000000}
         reference: {$ref: '#/components/schemas/Reference'}
@@ -1864,7 +1990,9 @@ components:
           nullable: true
           description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant.
         payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
-        payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal.}
+        payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal or an unknown payee_alias.}
+        payer_alias_hash: {type: string, description: The hash of the request's payer_alias.}
+        payee_alias_hash: {type: string, description: The hash of the request's payee_alias.}
         payer_participant: {type: string, nullable: true, description: Null unless a participant holds the payer.}
         payee_participant: {type: string, nullable: true, description: Null unless a participant holds the payee and the saga has reached it.}
         refunded_amount:
@@ -2012,6 +2140,11 @@ components:
             - put_fee
             - update_participant
             - put_availability
+            - create_alias
+            - lookup_alias
+            - update_alias
+            - delete_alias
+            - list_aliases
             - put_cap
             - get_cap
             - delete_cap
@@ -2057,7 +2190,9 @@ components:
         stream: {type: string}
         sequence: {type: integer, format: int64}
         approved: {type: boolean}
-        type: {$ref: '#/components/schemas/ApprovalType'}
+        type: {type: string, description: An ApprovalType or an AliasType.}
+        value: {$ref: '#/components/schemas/AliasValue'}
+        payee_alias: {$ref: '#/components/schemas/AliasName'}
         epoch: {type: integer, format: int64}
         account: {$ref: '#/components/schemas/AccountId'}
         name: {$ref: '#/components/schemas/ParticipantName'}
@@ -2096,6 +2231,8 @@ components:
         - $ref: '#/components/schemas/Transfer'
         - $ref: '#/components/schemas/Account'
         - $ref: '#/components/schemas/AccountList'
+        - $ref: '#/components/schemas/Alias'
+        - $ref: '#/components/schemas/AliasPage'
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/Window'
@@ -2369,10 +2506,11 @@ components:
           type: object
           nullable: true
           additionalProperties: false
-          description: Replaces both quotas. Absent is unchanged. Null removes them.
+          description: Replaces all quotas. Absent is unchanged. Null removes them.
           properties:
             accounts: {$ref: '#/components/schemas/Quota'}
             open_sagas: {$ref: '#/components/schemas/Quota'}
+            aliases: {$ref: '#/components/schemas/Quota'}
     Quota: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Quotas:
       type: object
@@ -2381,6 +2519,7 @@ components:
       properties:
         accounts: {$ref: '#/components/schemas/Quota'}
         open_sagas: {$ref: '#/components/schemas/Quota'}
+        aliases: {$ref: '#/components/schemas/Quota'}
     ReleasedHolds:
       type: object
       additionalProperties: false
@@ -2440,7 +2579,7 @@ components:
     Usage:
       type: object
       additionalProperties: false
-      required: [name, requests_per_s, requests, refusals, accounts, open_sagas]
+      required: [name, requests_per_s, requests, refusals, accounts, open_sagas, aliases]
       properties:
         name: {type: string, nullable: true, description: Null for the operator.}
         requests_per_s: {type: number, description: Requests and batch lines over the last 5 to 10 s.}
@@ -2448,6 +2587,7 @@ components:
         refusals: {type: integer, format: int64, description: Those of the last minute that got 429.}
         accounts: {type: integer, format: int64}
         open_sagas: {type: integer, format: int64}
+        aliases: {type: integer, format: int64}
     Token:
       type: object
       additionalProperties: false
@@ -2651,6 +2791,8 @@ components:
             - deadline_passed
             - precondition_failed
             - cap_not_found
+            - alias_not_found
+            - alias_exists
             - net_debit_cap_exceeded
             - body_too_large
             - line_too_long

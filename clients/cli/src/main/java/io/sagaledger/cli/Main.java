@@ -6,6 +6,7 @@ import io.sagaledger.bench.TrainCommand;
 import io.sagaledger.bench.library.ClientBenchCommand;
 import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
+import io.sagaledger.cli.api.AliasCommand;
 import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.CapCommand;
 import io.sagaledger.cli.api.CurrencyCommand;
@@ -57,6 +58,7 @@ public final class Main {
             ParticipantCommand.class,
             MessagesCommand.class,
             PositionsCommand.class,
+            AliasCommand.class,
             CapCommand.class,
             SettlementCommand.class,
             WindowCommand.class,

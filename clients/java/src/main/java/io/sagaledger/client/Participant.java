@@ -91,7 +91,14 @@ public record Participant(
     public record IdRange(long from, long to) {}
 
     /** The most that a participant may have in the whole cluster; null is unlimited. */
-    public record Quotas(@Nullable Long accounts, @Nullable Long openSagas) {}
+    public record Quotas(
+            @Nullable Long accounts,
+            @Nullable Long openSagas,
+            @Nullable Long aliases) {
+        public Quotas(@Nullable Long accounts, @Nullable Long openSagas) {
+            this(accounts, openSagas, null);
+        }
+    }
 
     /** The newest signing secret, and how many earlier ones still sign each post. */
     public record SigningSecret(String name, String signingSecret, int previousSecretCount) {
@@ -114,7 +121,8 @@ public record Participant(
             long requests,
             long refusals,
             long accounts,
-            long openSagas) {}
+            long openSagas,
+            long aliases) {}
 
     /** The result of releasing a participant's holds. */
     public record ReleasedHolds(long released) {}

@@ -419,6 +419,45 @@ public final class SagaledgerClient implements AutoCloseable {
                 Participant.Availability.class);
     }
 
+    /** Fails with status 409 if the alias exists. */
+    public CompletableFuture<Alias> createAlias(Alias.Name alias, long account) {
+        return submitUpdate(createAliasLine("create_alias", alias).put("account", account), Alias.class);
+    }
+
+    /** Reads an alias of any participant, or fails with status 404. Each node limits the rate of these calls. */
+    public CompletableFuture<Alias> lookupAlias(Alias.Name alias) {
+        return submitRead(createAliasLine("lookup_alias", alias), Alias.class);
+    }
+
+    /** Moves an alias to {@code account}, and completes when no new payment can use the previous one. */
+    public CompletableFuture<Alias> updateAlias(Alias.Name alias, long account) {
+        return submitUpdate(createAliasLine("update_alias", alias).put("account", account), Alias.class);
+    }
+
+    /** Completes when no new payment can use the alias. */
+    public CompletableFuture<Alias> deleteAlias(Alias.Name alias) {
+        return submitUpdate(createAliasLine("delete_alias", alias), Alias.class);
+    }
+
+    /**
+     * Lists up to {@code limit} aliases, at most 1,000, without their values.
+     *
+     * @param participant null for all that the caller holds, which for the operator are all
+     * @param cursor null for the first page
+     */
+    public CompletableFuture<Alias.Page> listAliases(@Nullable String participant, int limit, @Nullable String cursor) {
+        return submitRead(
+                createLine("list_aliases")
+                        .put("participant", participant)
+                        .put("limit", limit)
+                        .put("cursor", cursor),
+                Alias.Page.class);
+    }
+
+    private static ObjectNode createAliasLine(String operation, Alias.Name alias) {
+        return createLine(operation).put("type", alias.type()).put("value", alias.value());
+    }
+
     /** Sets a net debit cap, and completes when every shard enforces it. */
     public CompletableFuture<Cap> putCap(String participant, String currency, long amount) {
         return submitUpdate(createCapLine("put_cap", participant, currency).put("amount", amount), Cap.class);
@@ -472,7 +511,7 @@ public final class SagaledgerClient implements AutoCloseable {
         return updateParticipant(name, "account_id_ranges", ranges);
     }
 
-    /** Replaces both quotas of a participant that exists. */
+    /** Replaces all quotas of a participant that exists. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
         return updateParticipant(name, "quotas", quotas);
     }

@@ -42,6 +42,7 @@ class OpenApiCoverageTest {
             Pattern.compile("/v1/batch|/v1/(messages|backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
 
     private static final TimeRange RANGE = new TimeRange(Instant.EPOCH, Instant.EPOCH);
+    private static final Alias.Name ALIAS = Alias.Name.ofEmail("name@example.com");
     private static final Account.Limits LIMITS = new Account.Limits(1L, 2L);
     private static final NewTransfer TRANSFER =
             new NewTransfer("key", 1, 2, 3, 4L, "reference", "EUR", Map.of("name", "value"), false);
@@ -90,11 +91,16 @@ class OpenApiCoverageTest {
         addCalls(
                 "exportEntries",
                 client -> client.exportEntries(new ExportQuery(0, RANGE, "bank", 2, "cursor", 3), true));
-        addCalls("createTransfer", client -> client.createTransfer(TRANSFER), client -> client.startTransfer(TRANSFER));
+        addCalls(
+                "createTransfer",
+                client -> client.createTransfer(TRANSFER),
+                client -> client.startTransfer(TRANSFER),
+                client -> client.createTransfer(TRANSFER.withPayeeAlias(ALIAS)));
         addCalls(
                 "createHold",
                 client -> client.createHold(TRANSFER.withVoidable(true)),
-                client -> client.startHold(TRANSFER));
+                client -> client.startHold(TRANSFER),
+                client -> client.createHold(TRANSFER.withPayeeAlias(ALIAS)));
         var leg = new NewTransferGroup.Leg(1, 2, 3, "EUR");
         var group = new NewTransferGroup("key", List.of(leg, leg), 4L, "reference", TRANSFER.metadata());
         addCalls(
@@ -128,7 +134,7 @@ class OpenApiCoverageTest {
                 client -> client.putParticipant("bank", "url"),
                 client -> client.putEndpoints("bank", PULL),
                 client -> client.putEndpoints("bank", EndpointChanges.NONE.withCreditApprovalUrl("url")),
-                client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L)));
+                client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L, 3L)));
         addCalls(
                 "updateParticipant",
                 client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
@@ -137,8 +143,13 @@ class OpenApiCoverageTest {
                 client -> client.updateEndpoints("bank", PULL),
                 client -> client.setCreditApprovalUrl("bank", "url"),
                 client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),
-                client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
+                client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L, 3L)));
         addCalls("putAvailability", client -> client.setAvailability("bank", false));
+        addCalls("createAlias", client -> client.createAlias(ALIAS, 1));
+        addCalls("lookupAlias", client -> client.withLocalReads().lookupAlias(ALIAS));
+        addCalls("updateAlias", client -> client.updateAlias(ALIAS, 1));
+        addCalls("deleteAlias", client -> client.deleteAlias(ALIAS));
+        addCalls("listAliases", client -> client.withLocalReads().listAliases("bank", 1, "cursor"));
         addCalls("putCap", client -> client.putCap("bank", "EUR", 1));
         addCalls("deleteCap", client -> client.deleteCap("bank", "EUR"));
         addCalls("getCap", client -> client.getCap("bank", "EUR"));

@@ -2,6 +2,7 @@ package io.sagaledger.gateway;
 
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.AliasHasher;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public record GatewayConfig(
         int node,
         int shardCount,
         HistoryOrigin historyOrigin,
+        AliasHasher aliasHasher,
         String operatorTokenHash,
         @Nullable Supplier<SslContext> sslContext,
         GatewayLimits limits,

@@ -7,6 +7,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.Tokens;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -36,6 +37,7 @@ final class WarmUp {
                 0,
                 1,
                 new HistoryOrigin("warm-up", null),
+                new AliasHasher(0),
                 Tokens.hashToken(token),
                 null,
                 GatewayLimits.DEFAULT,

@@ -9,6 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.ResponseCodec;
@@ -119,6 +120,7 @@ final class BatchLineBenchmark {
                 0,
                 FakeBackend.SHARD_COUNT,
                 FakeBackend.HISTORY_ORIGIN,
+                new AliasHasher(0),
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
                 new GatewayLimits(1_000, 16 << 10, 1_000, 600_000, 1_000_000, 100_000_000),

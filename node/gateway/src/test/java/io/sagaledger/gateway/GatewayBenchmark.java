@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Tokens;
@@ -57,6 +58,7 @@ final class GatewayBenchmark {
                 0,
                 FakeBackend.SHARD_COUNT,
                 FakeBackend.HISTORY_ORIGIN,
+                new AliasHasher(0),
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
                 limits,

@@ -6,6 +6,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Tokens;
@@ -73,6 +74,7 @@ final class GatewayProcess implements AutoCloseable {
                 0,
                 FakeBackend.SHARD_COUNT,
                 FakeBackend.HISTORY_ORIGIN,
+                new AliasHasher(0),
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
                 GatewayLimits.DEFAULT,

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.Tokens;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -87,6 +88,7 @@ abstract class GatewayTestBase {
                         0,
                         FakeBackend.SHARD_COUNT,
                         historyOrigin,
+                        new AliasHasher(0),
                         tokenHash,
                         sslContext == null ? null : () -> sslContext,
                         limits,

@@ -6,6 +6,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.NodeAddress;
@@ -55,6 +56,7 @@ final class NodeApi {
                         context.node,
                         config.cluster().shardCount(),
                         new HistoryOrigin(config.cluster().id(), config.restorePoint()),
+                        new AliasHasher(config.cluster().keyHashSeed()),
                         config.operatorTokenHash(),
                         tls == null ? null : tls::getApiContext,
                         config.limits().withMaxConnections(context.resources.descriptors.apiConnectionCount()),

@@ -316,7 +316,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public int getDestinationShard(MachineRequest write) {
-        return write instanceof Request.Payment payment ? context.getSharding().getShard(payment.payee()) : -1;
+        return write instanceof Request.Payment payment && payment.payee() != 0
+                ? context.getSharding().getShard(payment.payee())
+                : -1;
     }
 
     @Override
@@ -353,7 +355,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public SagaStatistics getStatistics() {
-        return state.sagas.getStatistics(state.windowRegistry);
+        return state.sagas.getStatistics(state.windowRegistry, state.aliases);
     }
 
     @Override

@@ -72,6 +72,7 @@ public final class ReasonCodes {
             case INVALID_REQUEST -> createRejection(payment, INVALID_FORMAT, error);
             case UNAUTHORIZED, FORBIDDEN -> createRejection(payment, "AG01", error);
             case ACCOUNT_NOT_FOUND -> createRejection(payment, "AC01", error);
+            case ALIAS_NOT_FOUND -> createRejection(payment, "AC02", error);
             case TRANSFER_NOT_FOUND -> createRejection(payment, "AG09", error);
             case PARTICIPANT_NOT_FOUND -> createRejection(payment, INVALID_BIC, error);
             case IDEMPOTENCY_KEY_REUSED -> createRejection(payment, "AM05", error);
@@ -85,6 +86,7 @@ public final class ReasonCodes {
                     TOKEN_NOT_FOUND,
                     WINDOW_NOT_FOUND,
                     ACCOUNT_EXISTS,
+                    ALIAS_EXISTS,
                     CURSOR_EXPIRED -> createRejection(payment, "MS03", error);
         };
     }

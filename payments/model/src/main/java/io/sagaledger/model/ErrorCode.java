@@ -35,6 +35,8 @@ public enum ErrorCode implements Coded {
     NET_DEBIT_CAP_EXCEEDED(41, 409),
     /** The attempt has no effect, ever. It reached its shard at or after its {@code deadline}. */
     DEADLINE_PASSED(50, 409),
+    ALIAS_NOT_FOUND(46, 404),
+    ALIAS_EXISTS(47, 409),
     PRECONDITION_FAILED(18, 412);
 
     public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);

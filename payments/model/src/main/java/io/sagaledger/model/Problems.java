@@ -15,6 +15,10 @@ public final class Problems {
     public static final Response.Problem SHARD_OVERLOADED =
             new Response.Problem(ErrorCode.OVERLOADED, Refusal.SHARD_OVERLOADED.detail());
 
+    /** The payer's shard rejects an attestation with this. A client gets it only if no later resolution helps. */
+    public static final Response.Problem STALE_ALIAS = new Response.Problem(
+            ErrorCode.NO_QUORUM, "The alias is being changed, or its shard is recovering. The request had no effect.");
+
     private Problems() {}
 
     public static boolean isTransferNotFound(Response response) {

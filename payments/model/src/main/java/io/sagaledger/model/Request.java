@@ -96,6 +96,11 @@ public interface Request extends MachineRequest {
         String name();
     }
 
+    /** Executes on the shard of an alias. */
+    interface ForAlias extends Request {
+        AliasHash alias();
+    }
+
     /** Executes on an explicit shard. */
     interface ForShard extends Request {
         int shard();

@@ -337,6 +337,70 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
+    /**
+     * The statement of a replica that an alias names {@code account}.
+     *
+     * @param recentlyMoved whether a transfer from its previous account can still be retried
+     * @param generation that of the alias's shard
+     * @param barrierNumber that shard's; the payer's shard rejects the attestation once a later barrier has covered the alias
+     */
+    record AliasAttestation(long account, int participantId, boolean recentlyMoved, long generation, long barrierNumber)
+            implements Response {
+        /** The alias does not exist. */
+        public static final AliasAttestation NONE = new AliasAttestation(0, 0, false, 0, 0);
+
+        /** No shard has this generation. */
+        private static final long INVALID_GENERATION = Long.MAX_VALUE;
+
+        /** Returns an attestation that leads a retry to its original, but starts no transfer. */
+        public static AliasAttestation ofRetryOnly(long account, int participantId) {
+            return new AliasAttestation(account, participantId, false, INVALID_GENERATION, 0);
+        }
+
+        public boolean isPresent() {
+            return account != 0;
+        }
+
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarLong(account);
+            writer.writeVarLong(participantId);
+            writer.writeBoolean(recentlyMoved);
+            writer.writeVarLong(generation);
+            writer.writeVarLong(barrierNumber);
+        }
+
+        public static AliasAttestation readFields(ByteReader reader) {
+            return new AliasAttestation(
+                    reader.readVarLong(),
+                    reader.readVarInt(),
+                    reader.readBoolean(),
+                    reader.readVarLong(),
+                    reader.readVarLong());
+        }
+    }
+
+    /**
+     * An alias. One that was deleted has {@code account} and {@code version} 0.
+     *
+     * @param participant null for the operator's own
+     */
+    record Alias(AliasHash hash, long account, @Nullable String participant, int version) implements Response {
+        void writeFields(ByteWriter writer) {
+            hash.writeTo(writer);
+            writer.writeVarLong(account);
+            writer.writeNullableString(participant);
+            writer.writeVarLong(version);
+        }
+
+        static Alias readFields(ByteReader reader) {
+            return new Alias(
+                    AliasHash.readFrom(reader), reader.readVarLong(), reader.readNullableString(), reader.readVarInt());
+        }
+    }
+
+    /** {@code nextCursor} is 0 on the last page. */
+    record AliasPage(List<Alias> aliases, long nextCursor) implements Response {}
+
     /** {@code nextCursor} is 0 on the last page. */
     record LossPage(List<Losses.Listing> losses, long nextCursor) implements Response {}
 
@@ -478,12 +542,12 @@ public sealed interface Response extends MachineResponse, View {
     /** Newest first; {@code nextCursor} is 0 on the last page. */
     record WindowPage(List<SettlementWindow> windows, long nextCursor) implements Response {}
 
-    /** Each row has a participant's id, its number of accounts and its number of open sagas. */
+    /** Each row has a participant's id, and its numbers of accounts, open sagas and aliases. */
     record Usage(ParticipantRows rows) implements Response {
-        public static final int COLUMN_COUNT = 3;
+        public static final int COLUMN_COUNT = 4;
 
         /** {@code name} is null for the operator. */
-        public record Counts(int participantId, @Nullable String name, long accounts, long openSagas) {}
+        public record Counts(int participantId, @Nullable String name, long accounts, long openSagas, long aliases) {}
 
         /** Returns the rows in the order of their names. */
         public List<Counts> listCounts() {
@@ -493,7 +557,8 @@ public sealed interface Response extends MachineResponse, View {
                             (int) values[offset],
                             rows.namesById().get((int) values[offset]),
                             values[offset + 1],
-                            values[offset + 2]))
+                            values[offset + 2],
+                            values[offset + 3]))
                     .sorted(Comparator.comparing(counts -> Objects.toString(counts.name(), "")))
                     .toList();
         }

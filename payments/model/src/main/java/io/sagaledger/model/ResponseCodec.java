@@ -45,6 +45,9 @@ public final class ResponseCodec {
     private static final int WINDOW = 200;
     private static final int WINDOW_TOTALS = 201;
     private static final int WINDOW_PAGE = 202;
+    private static final int ALIAS = 227;
+    private static final int ALIAS_PAGE = 228;
+    private static final int ALIAS_ATTESTATION = 229;
 
     private ResponseCodec() {}
 
@@ -83,6 +86,9 @@ public final class ResponseCodec {
             case Response.AccountProfile _ -> ACCOUNT_PROFILE;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.Attestation _ -> ATTESTATION;
+            case Response.Alias _ -> ALIAS;
+            case Response.AliasPage _ -> ALIAS_PAGE;
+            case Response.AliasAttestation _ -> ALIAS_ATTESTATION;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
             case Response.AuditRecords _ -> AUDIT_RECORDS;
             case Response.LossPage _ -> LOSS_PAGE;
@@ -199,6 +205,12 @@ public final class ResponseCodec {
                 writer.writeSignedVarLong(value.missingAmount());
             }
             case Response.Attestation value -> value.writeFields(writer);
+            case Response.Alias value -> value.writeFields(writer);
+            case Response.AliasAttestation value -> value.writeFields(writer);
+            case Response.AliasPage value -> {
+                writer.writeList(value.aliases(), Response.Alias::writeFields);
+                writer.writeVarLong(value.nextCursor());
+            }
             case Response.ReleasedHolds value -> {
                 writer.writeVarLong(value.count());
                 writer.writeVarLong(value.nextSlot());
@@ -221,6 +233,7 @@ public final class ResponseCodec {
             case TransferResponseRow.TYPE_CODE -> new TransferResponseRow(row).toResponse();
             case AccountResponseRow.TYPE_CODE -> AccountResponseRow.getAccount(row);
             case AttestationRow.TYPE_CODE -> AttestationRow.getAttestation(row);
+            case AliasAttestationRow.TYPE_CODE -> AliasAttestationRow.getAttestation(row);
             default ->
                 throw new MalformedDataException(
                         "typeCode=%d is not a known response row".formatted(row.getTypeCode()));
@@ -233,6 +246,7 @@ public final class ResponseCodec {
             case Response.Transfer transfer -> TransferResponseRow.setTransfer(target, transfer);
             case Response.Account account -> AccountResponseRow.setAccount(target, account);
             case Response.Attestation hint -> AttestationRow.setAttestation(target, hint);
+            case Response.AliasAttestation attestation -> AliasAttestationRow.setAttestation(target, attestation);
             default -> {
                 return false;
             }
@@ -309,6 +323,10 @@ public final class ResponseCodec {
             case LOSS_BOOKING ->
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
             case ATTESTATION -> Response.Attestation.readFields(reader);
+            case ALIAS -> Response.Alias.readFields(reader);
+            case ALIAS_PAGE ->
+                new Response.AliasPage(reader.readList(Response.Alias::readFields), reader.readVarLong());
+            case ALIAS_ATTESTATION -> Response.AliasAttestation.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case ACCOUNT_PROFILE -> new Response.AccountProfile(reader.readString(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);

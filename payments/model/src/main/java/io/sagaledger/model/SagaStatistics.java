@@ -13,6 +13,7 @@ import io.sagaledger.replica.machine.MachineStatistics;
  * @param nextDeadlineMillis the earliest deadline of an approving or held saga, or {@link Long#MAX_VALUE}
  * @param openWindow on the control shard, the open settlement window, and otherwise 0
  * @param closingSinceMillis on the control shard, the cutoff of the oldest window that is closing, or 0
+ * @param staleAliasAttestations the attempts of transfers that this shard has rejected for an outdated alias
  */
 public record SagaStatistics(
         long accounts,
@@ -26,7 +27,9 @@ public record SagaStatistics(
         long oldestActiveMillis,
         long nextDeadlineMillis,
         long openWindow,
-        long closingSinceMillis)
+        long closingSinceMillis,
+        long aliases,
+        long staleAliasAttestations)
         implements MachineStatistics {
 
     public static SagaStatistics of(ShardStatus status) {
@@ -52,10 +55,14 @@ public record SagaStatistics(
         writer.writeVarLong(nextDeadlineMillis);
         writer.writeVarLong(openWindow);
         writer.writeVarLong(closingSinceMillis);
+        writer.writeVarLong(aliases);
+        writer.writeVarLong(staleAliasAttestations);
     }
 
     public static SagaStatistics readFrom(ByteReader reader) {
         return new SagaStatistics(
+                reader.readVarLong(),
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

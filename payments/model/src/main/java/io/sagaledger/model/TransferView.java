@@ -67,6 +67,9 @@ public interface TransferView {
 
     /** Only the operator sends deposits, withdrawals and fee sweeps, so their keys are its own. */
     default boolean isKeyVisibleTo(Principal principal) {
-        return principal.isOperator() || (payer() != 0 && payee() != 0 && principal.canAccess(payerParticipantId()));
+        return principal.isOperator()
+                || (payer() != 0
+                        && (payee() != 0 || attributes().aliases().payee() != null)
+                        && principal.canAccess(payerParticipantId()));
     }
 }

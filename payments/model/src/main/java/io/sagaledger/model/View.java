@@ -21,6 +21,7 @@ public sealed interface View
                 View.Fees,
                 View.Cap,
                 View.CapExposure,
+                View.AliasWithValue,
                 View.Currencies,
                 View.RetentionPeriods {
     /** Returns the transfers that this view contains. */
@@ -83,6 +84,9 @@ public sealed interface View
             String participant, String currency, @Nullable Long amount) implements View {}
 
     record CapExposure(ExposureTable.Exposure exposure) implements View {}
+
+    /** An alias with the normalized {@code value} of the request, which no shard has. */
+    record AliasWithValue(Response.Alias alias, String value) implements View {}
 
     record RetentionPeriods(Retention retention) implements View {}
 }

@@ -154,7 +154,7 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
-    @Command(name = "quotas", description = "Replace both quotas of a participant. An omitted one is unlimited.")
+    @Command(name = "quotas", description = "Replace all quotas of a participant. An omitted one is unlimited.")
     int putQuotas(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
@@ -167,10 +167,13 @@ public final class ParticipantCommand {
                             description = "The most unfinished transfers, holds and refunds that it may have.")
                     @Nullable
                     Long openSagas,
+            @Option(names = "--aliases", paramLabel = "COUNT", description = "The most aliases that it may have.")
+                    @Nullable
+                    Long aliases,
             @Mixin KeyOption key)
             throws IOException {
         return api.runOperation(
-                client -> key.applyTo(client).putQuotas(name, new Participant.Quotas(accounts, openSagas)),
+                client -> key.applyTo(client).putQuotas(name, new Participant.Quotas(accounts, openSagas, aliases)),
                 participant -> "Quotas: " + formatQuotas(participant.quotas()),
                 _ -> true);
     }
@@ -290,8 +293,8 @@ public final class ParticipantCommand {
     }
 
     private static String formatUsages(List<Participant.Usage> usages) {
-        Table table =
-                new Table("NAME", "REQUESTS/S", "REQUESTS IN 1 MIN", "REFUSALS IN 1 MIN", "ACCOUNTS", "OPEN SAGAS");
+        Table table = new Table(
+                "NAME", "REQUESTS/S", "REQUESTS IN 1 MIN", "REFUSALS IN 1 MIN", "ACCOUNTS", "OPEN SAGAS", "ALIASES");
         usages.stream()
                 .sorted(Comparator.comparingLong(Participant.Usage::requests).reversed())
                 .forEach(usage -> table.addRow(
@@ -300,7 +303,8 @@ public final class ParticipantCommand {
                         usage.requests(),
                         usage.refusals(),
                         usage.accounts(),
-                        usage.openSagas()));
+                        usage.openSagas(),
+                        usage.aliases()));
         return table.formatRows();
     }
 
@@ -365,10 +369,11 @@ public final class ParticipantCommand {
     private static String formatQuotas(Participant.@Nullable Quotas quotas) {
         return quotas == null
                 ? "none"
-                : "accounts=%s open_sagas=%s"
+                : "accounts=%s open_sagas=%s aliases=%s"
                         .formatted(
                                 Objects.toString(quotas.accounts(), "unlimited"),
-                                Objects.toString(quotas.openSagas(), "unlimited"));
+                                Objects.toString(quotas.openSagas(), "unlimited"),
+                                Objects.toString(quotas.aliases(), "unlimited"));
     }
 
     static String formatRevocation(Participant.Revocation revocation) {

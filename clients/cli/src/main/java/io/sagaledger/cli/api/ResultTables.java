@@ -135,6 +135,8 @@ public final class ResultTables {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("payer_participant", transfer.payerParticipant());
         fields.put("payee_participant", transfer.payeeParticipant());
+        fields.put("payer_alias_hash", transfer.payerAliasHash());
+        fields.put("payee_alias_hash", transfer.payeeAliasHash());
         fields.put("reason_code", transfer.reasonCode());
         fields.put("refunded_amount", Objects.equals(transfer.refundedAmount(), 0L) ? null : transfer.refundedAmount());
         fields.put("refund_of", transfer.refundOf());

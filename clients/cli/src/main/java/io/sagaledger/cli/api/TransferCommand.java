@@ -1,5 +1,6 @@
 package io.sagaledger.cli.api;
 
+import io.sagaledger.client.Alias;
 import io.sagaledger.client.ApprovalType;
 import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.KeyMatchPage;
@@ -30,8 +31,15 @@ public final class TransferCommand {
         @Option(names = "--payer", required = true, paramLabel = "ID", description = "The account to debit.")
         private long payer;
 
-        @Option(names = "--payee", required = true, paramLabel = "ID", description = "The account to credit.")
+        @Option(names = "--payee", paramLabel = "ID", description = "The account to credit.")
         private long payee;
+
+        @Option(
+                names = "--payee-alias",
+                paramLabel = "TYPE:VALUE",
+                converter = AliasCommand.NameConverter.class,
+                description = "Replaces --payee, such as iban:DE89370400440532013000.")
+        private Alias.@Nullable Name payeeAlias;
 
         @Option(
                 names = "--timeout-ms",
@@ -55,6 +63,9 @@ public final class TransferCommand {
         private KeyedAmount money = new KeyedAmount();
 
         NewTransfer toNewTransfer() {
+            if ((payee == 0) == (payeeAlias == null)) {
+                throw new IllegalArgumentException("expected exactly one of --payee and --payee-alias");
+            }
             return new NewTransfer(
                     money.getOrGenerateKey(),
                     payer,
@@ -64,7 +75,9 @@ public final class TransferCommand {
                     reference,
                     currency,
                     metadata,
-                    false);
+                    false,
+                    null,
+                    payeeAlias);
         }
     }
 

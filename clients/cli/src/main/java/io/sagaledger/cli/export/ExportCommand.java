@@ -23,7 +23,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code export} command. */
-@Command(name = "export", description = "Write transfers, entries, balances or settlements to a Parquet or CSV file.")
+@Command(
+        name = "export",
+        description = "Write transfers, entries, balances, settlements or aliases to a Parquet or CSV file.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int MAX_THREAD_COUNT = 32;
 
@@ -31,7 +33,8 @@ public final class ExportCommand implements Callable<Integer> {
         TRANSFERS,
         ENTRIES,
         BALANCES,
-        SETTLEMENTS
+        SETTLEMENTS,
+        ALIASES
     }
 
     enum Format {
@@ -48,7 +51,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--type",
             paramLabel = "TYPE",
-            description = "transfers (the default), entries, settlements, or balances, which are those at --to.")
+            description =
+                    "transfers (the default), entries, settlements, aliases, or balances, which are those at --to.")
     private Content content = Content.TRANSFERS;
 
     @Option(
@@ -117,6 +121,7 @@ public final class ExportCommand implements Callable<Integer> {
                                             nodes,
                                             (client, query) -> client.exportEntries(query, details),
                                             ExportPage::entries));
+                case ALIASES -> writeFile(file, AliasSource.COLUMNS, new AliasSource(nodes, participant));
                 case SETTLEMENTS ->
                     writeFile(
                             file,
@@ -144,6 +149,10 @@ public final class ExportCommand implements Callable<Integer> {
         if (windowId != null && (content == Content.BALANCES || (content == Content.ENTRIES && accountId != null))) {
             throw new IllegalArgumentException(
                     "--window needs --type=transfers, --type=settlements, or --type=entries without --account");
+        }
+        if (content == Content.ALIASES
+                && (range.from() != null || range.to() != null || accountId != null || windowId != null)) {
+            throw new IllegalArgumentException("--type=aliases takes none of --from, --to, --account and --window");
         }
         if (content == Content.SETTLEMENTS && accountId != null) {
             throw new IllegalArgumentException("--type=settlements takes no --account");

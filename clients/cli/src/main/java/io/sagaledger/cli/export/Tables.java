@@ -45,7 +45,9 @@ final class Tables {
             ofTransfer("refund_of", IDENTIFIER, Transfer::refundOf),
             ofTransfer("group_id", IDENTIFIER, Transfer::groupId),
             ofTransfer("leg", INTEGER, Transfer::leg),
-            ofTransfer("window", INTEGER, Transfer::window));
+            ofTransfer("window", INTEGER, Transfer::window),
+            ofTransfer("payer_alias_hash", IDENTIFIER, Transfer::payerAliasHash),
+            ofTransfer("payee_alias_hash", IDENTIFIER, Transfer::payeeAliasHash));
 
     private static final List<Column<EntryRow>> FIRST_ENTRY_COLUMNS = List.of(
             new Column<>("account", INTEGER, EntryRow::account),
@@ -118,6 +120,8 @@ final class Tables {
                         null,
                         null,
                         row.entry().window(),
+                        null,
+                        null,
                         List.of()));
     }
 

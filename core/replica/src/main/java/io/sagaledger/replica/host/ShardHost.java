@@ -38,6 +38,7 @@ import io.sagaledger.replica.routing.LookupClient;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyCollector;
 import io.sagaledger.replica.routing.ReplyDispatcher;
+import io.sagaledger.replica.routing.ResolutionClient;
 import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
@@ -69,6 +70,7 @@ public final class ShardHost implements ConsensusListener {
     private final CallServer callServer;
     private final CallbackClient callbackClient;
     private final LookupClient lookupClient;
+    private final ResolutionClient resolutionClient;
     private final RequestRow forwardedRow = new RequestRow();
     private final EntryDecoder decoder;
     private final ChannelExchange channels;
@@ -95,6 +97,7 @@ public final class ShardHost implements ConsensusListener {
         callServer = new CallServer(protocol, replicas, replies);
         callbackClient = new CallbackClient(protocol, router);
         lookupClient = new LookupClient(protocol.getWriteLookup(), topology.sharding(), router);
+        resolutionClient = new ResolutionClient(context, router, callbackClient, lookupClient);
         ticks = new TickRotation(TICK_INTERVAL_NANOS, context.getNowNanos());
         endpoints = new EndpointScheduler(context);
     }
@@ -160,7 +163,9 @@ public final class ShardHost implements ConsensusListener {
 
     /** Like {@link #submitRequest}, for a request whose response goes to {@code requestId} of {@code client}. A write first gets its {@link WriteLookup}. */
     public void submitRow(RequestRow request, int client, long requestId) {
-        if (hasShard(request.getShard())) {
+        if (context.getProtocol().getWriteLookup().needsResolution(request)) {
+            resolutionClient.routeRequest(request, client, requestId);
+        } else if (hasShard(request.getShard())) {
             lookupClient.routeRequest(request, client, requestId);
         } else {
             router.getClient(client)

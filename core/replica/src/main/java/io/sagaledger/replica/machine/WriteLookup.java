@@ -6,4 +6,10 @@ public interface WriteLookup {
     boolean tryCreateRead(RequestRow write, Sharding sharding, RequestRow read);
 
     void addResult(RequestRow write, ResponseRow result);
+
+    /** Returns whether {@code write} cannot be routed until reads of other shards have completed it. */
+    boolean needsResolution(RequestRow write);
+
+    /** Ends {@code call} exactly once. */
+    void resolveWrite(MachineRequest write, WriteCall call);
 }

@@ -12,6 +12,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WriteCall;
 import io.sagaledger.replica.machine.WriteLookup;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
@@ -130,5 +131,15 @@ class LookupClientTest implements LocalReplicas, WriteLookup, ClientSink {
     @Override
     public boolean isDegraded() {
         return false;
+    }
+
+    @Override
+    public boolean needsResolution(RequestRow write) {
+        return false;
+    }
+
+    @Override
+    public void resolveWrite(MachineRequest write, WriteCall call) {
+        throw new AssertionError("unexpected write=" + write);
     }
 }

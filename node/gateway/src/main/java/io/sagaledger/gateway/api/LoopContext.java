@@ -38,7 +38,7 @@ record LoopContext(
                 new Authenticator(gateway.config().operatorTokenHash(), gateway.settings(), client),
                 new OperationExecutor(gateway, client, participantNames, flushQueue),
                 new FieldParser(),
-                new Fields(gateway.config().shardCount()),
+                new Fields(gateway.config().shardCount(), gateway.config().aliasHasher()),
                 output,
                 new Responder(output, gateway.metrics(), gateway.queues()));
     }

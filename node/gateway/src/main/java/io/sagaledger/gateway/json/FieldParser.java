@@ -140,7 +140,7 @@ public final class FieldParser {
             if (!allowsArrays || (field != Field.LEGS && field != Field.ACCOUNT_ID_RANGES)) {
                 throw Fields.createViolation(field, "must not be an array");
             }
-            fields.putElements(field, readElements(field, fields.getShardCount()));
+            fields.putElements(field, readElements(field, fields));
         } else if (reader.skipNull()) {
             fields.putValue(field, ValueType.NULL, 0);
         } else if (reader.skipTrue() || reader.skipFalse()) {
@@ -173,7 +173,7 @@ public final class FieldParser {
         }
     }
 
-    private List<Fields> readElements(Field field, int shardCount) throws IOException {
+    private List<Fields> readElements(Field field, Fields parent) throws IOException {
         List<Fields> elements = new ArrayList<>();
         for (boolean hasElement = reader.startArray(); hasElement; hasElement = reader.continueArray()) {
             if (reader.peekToken() != '{') {
@@ -182,7 +182,7 @@ public final class FieldParser {
             if (elements.size() == MAX_ELEMENT_COUNT) {
                 throw Fields.createViolation(field, "must have at most " + MAX_ELEMENT_COUNT + " elements");
             }
-            Fields element = new Fields(shardCount);
+            Fields element = new Fields(parent.getShardCount(), parent.getAliasHasher());
             element.setInput(reader.getInput());
             try {
                 readMembers(ROOT_MEMBERS, element, false);

@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import io.sagaledger.json.NameIndex;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
@@ -48,6 +49,7 @@ public final class Fields implements RequestFields {
     private final long[] numbers = new long[ALL_FIELDS.length];
     private final String[] texts = new String[ALL_FIELDS.length];
     private final int shardCount;
+    private final AliasHasher aliasHasher;
     private byte[] input = {};
 
     /** The present fields, like the masks of a {@link FieldSet}. */
@@ -62,7 +64,8 @@ public final class Fields implements RequestFields {
     private Metadata metadata = Metadata.EMPTY;
     private @Nullable IsoData isoData;
 
-    public Fields(int shardCount) {
+    public Fields(int shardCount, AliasHasher aliasHasher) {
+        this.aliasHasher = aliasHasher;
         this.shardCount = shardCount;
     }
 
@@ -76,6 +79,11 @@ public final class Fields implements RequestFields {
     @Override
     public int getShardCount() {
         return shardCount;
+    }
+
+    @Override
+    public AliasHasher getAliasHasher() {
+        return aliasHasher;
     }
 
     @Override

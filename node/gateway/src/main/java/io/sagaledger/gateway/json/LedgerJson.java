@@ -7,6 +7,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes transfers, accounts and entries. These are on the hot path, so they use templates. */
 public final class LedgerJson {
@@ -32,6 +34,8 @@ public final class LedgerJson {
     private static final byte[] PAYEE = encodeTemplate(",'payee':");
     private static final byte[] PAYER_PARTICIPANT = encodeTemplate(",'payer_participant':");
     private static final byte[] PAYEE_PARTICIPANT = encodeTemplate(",'payee_participant':");
+    private static final byte[] PAYER_ALIAS_HASH = encodeTemplate(",'payer_alias_hash':");
+    private static final byte[] PAYEE_ALIAS_HASH = encodeTemplate(",'payee_alias_hash':");
     private static final byte[] REFUNDED_AMOUNT = encodeTemplate(",'refunded_amount':");
     private static final byte[] AMOUNT = encodeTemplate(",'amount':");
     private static final byte[] FEE = encodeTemplate(",'fee':");
@@ -144,6 +148,8 @@ public final class LedgerJson {
         if (!transfer.metadata().isEmpty()) {
             output.writeMetadata(METADATA, transfer.metadata());
         }
+        writeAliasHash(output, PAYER_ALIAS_HASH, transfer.attributes().aliases().payer());
+        writeAliasHash(output, PAYEE_ALIAS_HASH, transfer.attributes().aliases().payee());
         if (transfer.attributes().voidable()) {
             output.writeTemplate(VOIDABLE);
         }
@@ -187,6 +193,12 @@ public final class LedgerJson {
                     (_, index) -> output.writeNumber(NO_PREFIX, index));
         }
         output.writeTemplate(END_OBJECT);
+    }
+
+    private static void writeAliasHash(JsonOutput output, byte[] prefix, @Nullable AliasHash hash) throws IOException {
+        if (hash != null) {
+            output.writeString(prefix, hash.toApiString());
+        }
     }
 
     private static void writeWindow(JsonOutput output, int window) {

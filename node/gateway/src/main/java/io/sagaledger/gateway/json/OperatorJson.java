@@ -36,6 +36,8 @@ public final class OperatorJson {
             case Response.BookedSettlement(String participant, Settlement settlement) ->
                 CapJson.writeSettlement(json, participant, settlement);
             case Response.SettlementPage page -> CapJson.writeSettlements(json, page);
+            case View.AliasWithValue(Response.Alias alias, String value) -> AliasJson.writeAlias(json, alias, value);
+            case Response.AliasPage page -> AliasJson.writePage(json, page);
             case Response.LossPage page -> LossJson.writePage(json, page);
             case Response.KeyMatchPage page -> writeKeyMatches(json, page);
             case Response.ReleasedHolds released -> {
@@ -196,6 +198,9 @@ public final class OperatorJson {
         }
         if (quotas.openSagas() != Quotas.UNLIMITED) {
             json.writeNumberField("open_sagas", quotas.openSagas());
+        }
+        if (quotas.aliases() != Quotas.UNLIMITED) {
+            json.writeNumberField("aliases", quotas.aliases());
         }
         json.writeEndObject();
     }

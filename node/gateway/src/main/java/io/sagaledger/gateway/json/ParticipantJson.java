@@ -85,6 +85,7 @@ public final class ParticipantJson {
             json.writeNumberField("refusals", requests.refusalCount());
             json.writeNumberField("accounts", counts.accounts());
             json.writeNumberField("open_sagas", counts.openSagas());
+            json.writeNumberField("aliases", counts.aliases());
             json.writeEndObject();
         }
         json.writeEndArray();

@@ -24,6 +24,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
+import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -126,6 +127,8 @@ public final class OperationExecutor {
         var start = new OperationStart(source, canWait, index, reservedBytes, clock.getNanos());
         if (operation.hasType(PutAvailability.class)) {
             source.getQueue().acquireSettingsChange();
+        } else if (operation.hasType(GetAlias.class)) {
+            source.getQueue().acquireAliasLookup();
         }
         source.getQueue().acquireOperation(start.startNanos(), canWait);
         try {

@@ -59,6 +59,8 @@ public final class ParticipantQueue {
 
     private static final int SETTINGS_CHANGE_BURST_COUNT = 20;
 
+    private static final long ALIAS_LOOKUP_BURST_SECONDS = 10;
+
     private final ApiException limitExceeded = ApiException.of(
             ErrorCode.OVERLOADED,
             "the caller exceeds this node's participant_operations_per_s, or its share of max_outstanding_operations");
@@ -96,7 +98,9 @@ public final class ParticipantQueue {
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong feedEventsEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong unusableLinesEndNanos = new AtomicLong(Long.MIN_VALUE);
-    private final AtomicLong settingsChangesEndNanos = new AtomicLong(Long.MIN_VALUE);
+    private final RateLimit settingsChanges =
+            new RateLimit(SETTINGS_CHANGE_INTERVAL_NANOS, SETTINGS_CHANGE_BURST_COUNT);
+    private final RateLimit aliasLookups;
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicInteger expectedVerdictCount = new AtomicInteger();
     private final AtomicInteger stalledBatchCount = new AtomicInteger();
@@ -119,6 +123,9 @@ public final class ParticipantQueue {
 
     ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
         nanosPerOperation = operator ? 0 : NANOS_PER_SECOND / limits.participantOperationsPerSecond();
+        aliasLookups = new RateLimit(
+                NANOS_PER_SECOND / limits.participantAliasLookupsPerSecond(),
+                ALIAS_LOOKUP_BURST_SECONDS * limits.participantAliasLookupsPerSecond());
         this.node = node;
         pastNanos = node.getNanoTime();
         this.operator = operator;
@@ -328,14 +335,18 @@ public final class ParticipantQueue {
 
     /** Counts a change of the settings, or throws a 429. The operator has no limit. */
     void acquireSettingsChange() {
-        long nowNanos = node.getNanoTime();
-        if (!operator
-                && settingsChangesEndNanos.get()
-                        > nowNanos + (SETTINGS_CHANGE_BURST_COUNT - 1) * SETTINGS_CHANGE_INTERVAL_NANOS) {
+        if (!operator && !settingsChanges.tryAcquire(node.getNanoTime())) {
             throw ApiException.of(
                     ErrorCode.OVERLOADED, "a participant may change its availability 20 times, and then once per 5 s");
         }
-        settingsChangesEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + SETTINGS_CHANGE_INTERVAL_NANOS);
+    }
+
+    /** Counts a lookup of an alias, or throws a 429, so that a participant cannot list the customers of the others by guessing. */
+    void acquireAliasLookup() {
+        if (!operator && !aliasLookups.tryAcquire(node.getNanoTime())) {
+            throw ApiException.of(
+                    ErrorCode.OVERLOADED, "the caller exceeds this node's participant_alias_lookups_per_s");
+        }
     }
 
     public void releaseOperations(int count) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -75,7 +76,7 @@ class JsonPropertiesTest {
     }
 
     private long parseAmount(byte[] line) {
-        Fields fields = new Fields(1);
+        Fields fields = new Fields(1, new AliasHasher(0));
         parser.parseObject(line, 0, line.length, fields);
         return fields.getIntegerOrDefault(Field.AMOUNT, 0, Fields.MAX_INTEGER, 0);
     }

@@ -129,7 +129,8 @@ record ConfigFile(
             @Nullable Integer maxConnections,
             @Nullable Integer idleTimeoutMs,
             @Nullable Integer maxOutstandingOperations,
-            @Nullable Integer participantOperationsPerS) {}
+            @Nullable Integer participantOperationsPerS,
+            @Nullable Integer participantAliasLookupsPerS) {}
 
     record TuningKeys(
             @Range(min = 1, max = 64) @Nullable Integer apiThreads,

@@ -176,7 +176,8 @@ public final class ConfigLoader {
                 requireNonNullElse(limits.maxConnections(), defaults.maxConnections()),
                 getOrDefault(limits.idleTimeoutMs(), defaults.idleTimeoutMillis()),
                 requireNonNullElse(limits.maxOutstandingOperations(), defaults.maxOutstandingOperations()),
-                requireNonNullElse(limits.participantOperationsPerS(), defaults.participantOperationsPerSecond()));
+                requireNonNullElse(limits.participantOperationsPerS(), defaults.participantOperationsPerSecond()),
+                requireNonNullElse(limits.participantAliasLookupsPerS(), defaults.participantAliasLookupsPerSecond()));
     }
 
     private static Tuning createTuning(ConfigFile.TuningKeys tuning) {

@@ -66,6 +66,10 @@ public final class LoadMetrics {
                 "participant_open_sagas",
                 "Open sagas in the cluster",
                 () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::openSagas)));
+        registry.addLabelledGauge(
+                "participant_aliases",
+                "Aliases in the cluster",
+                () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::aliases)));
     }
 
     private static Map<Labels, Number> labelByParticipant(Map<String, Long> valuesByName) {

@@ -80,6 +80,11 @@ public final class ReplicaMetrics {
                 "fenced_decisions",
                 "Decisions rejected for a stale epoch",
                 status -> SagaStatistics.of(status).fencedDecisions());
+        addGauge("aliases", "Aliases", status -> SagaStatistics.of(status).aliases());
+        addCounter(
+                "stale_alias_attestations",
+                "Attempts of transfers whose alias had to be resolved again",
+                status -> SagaStatistics.of(status).staleAliasAttestations());
     }
 
     /** Returns 0 for a time in the future and for 0, which stands for no time. The host's clock can differ from log time by any amount. */

@@ -6,6 +6,7 @@ import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
@@ -103,6 +104,10 @@ public enum SampleGenerator {
         if (path.endsWith(".caps")) {
             // Release 0.4.0 has no such component, and the samples keep its bytes.
             return TreePMap.empty();
+        }
+        if (path.contains(".quotas") && path.endsWith(".aliases")) {
+            // Release 0.4.0 has no such component, and QuotasTest pins it.
+            return Quotas.UNLIMITED;
         }
         if (type instanceof ParameterizedType generic) {
             return createContainer(generic, path);

@@ -6,6 +6,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.saga.SagaUsage;
+import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.UsageCounter;
@@ -20,6 +21,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
@@ -76,6 +78,7 @@ public final class CapacityGuard {
     private final GroupTable groups;
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
+    private final AliasTable aliases;
     private final HeapReserve accountReserve;
     private final HeapReserve sagaReserve;
     private final RecentHistory recentHistory = new RecentHistory(Duration.ofHours(1));
@@ -91,7 +94,8 @@ public final class CapacityGuard {
             SagaTable sagas,
             GroupTable groups,
             RefundCounters refunds,
-            OutcomeNotices notices) {
+            OutcomeNotices notices,
+            AliasTable aliases) {
         this.context = context;
         this.ledger = ledger;
         this.sagas = sagas;
@@ -99,6 +103,7 @@ public final class CapacityGuard {
         this.groups = groups;
         this.refunds = refunds;
         this.notices = notices;
+        this.aliases = aliases;
         accountReserve = new HeapReserve(settings, this::getAccountBytes);
         sagaReserve = new HeapReserve(settings, this::getSagaBytes);
     }
@@ -132,6 +137,8 @@ public final class CapacityGuard {
                         : checkNewAccount(principal, participantId);
                 yield problem != null && ledger.findAccount(creation.account()) == null ? problem : null;
             }
+            case FencedWrite fenced
+            when fenced.write() instanceof CreateAlias && capacity.diskBytes() == 0 -> createDiskProblem("aliases");
             case FencedWrite fenced
             when fenced.key() != null && !principal.isOperator() && !isRestriction(fenced.write()) ->
                 checkHistory(principal, participantId, unappliedCount);
@@ -227,8 +234,10 @@ public final class CapacityGuard {
         return !context.getRules().combinesHeapShares() || hasShare(principal, ownBytes, freeBytes);
     }
 
+    /** Includes the aliases of the accounts. */
     private long getAccountBytes(int participantId) {
-        return ledger.getAccountCount(participantId) * ACCOUNT_BYTES
+        return aliases.getCounts().get(participantId) * AliasTable.BYTES_PER_ALIAS
+                + ledger.getAccountCount(participantId) * ACCOUNT_BYTES
                 + ledger.getProfileCount(participantId) * PROFILE_BYTES;
     }
 
@@ -275,6 +284,21 @@ public final class CapacityGuard {
                         || !leavesReserve(principal, accountReserve, getAccountBytes(participantId), freeBytes)
                 ? createMemoryProblem("accounts")
                 : checkAccount(principal, participantId);
+    }
+
+    /** Checks a new alias, which shares the heap of the accounts. One that reuses a row needs none. */
+    public Response.@Nullable Problem checkNewAlias(Principal principal, int participantId) {
+        return aliases.hasFreeRow() || checkNewAccount(principal, participantId) == null
+                ? null
+                : createMemoryProblem("aliases");
+    }
+
+    /** Counts an alias that passed {@link #checkNewAlias}. */
+    public void recordAlias(Principal principal) {
+        if (!principal.isOperator() && !aliases.hasFreeRow()) {
+            recentAccounts.advanceTime(context.getTimeMillis());
+            recentAccounts.addBytes(principal.participantId(), AliasTable.BYTES_PER_ALIAS);
+        }
     }
 
     private boolean leavesReserve(Principal principal, HeapReserve reserve, long ownBytes, long freeBytes) {
@@ -377,6 +401,7 @@ public final class CapacityGuard {
                                 + context.getWindows().getOpenRowCount())
                         * POSITION_BYTES
                 + (context.getRules().ordersAccounts() ? ledger.getParticipantIndexBytes() : 0)
+                + aliases.getAllocatedBytes()
                 + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

@@ -10,6 +10,7 @@ import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.saga.SagaUsage;
+import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Quotas;
@@ -120,6 +121,7 @@ public final class QuotaAllowances {
     private final Ledger ledger;
     private final SagaUsage sagaUsage;
     private final GroupTable groups;
+    private final AliasTable aliases;
     private final Map<Long, Allowance> allowancesByKey = new TreeMap<>();
 
     public QuotaAllowances(
@@ -127,12 +129,14 @@ public final class QuotaAllowances {
             ReplicatedSettings settings,
             Ledger ledger,
             SagaUsage sagaUsage,
-            GroupTable groups) {
+            GroupTable groups,
+            AliasTable aliases) {
         this.context = context;
         this.settings = settings;
         this.ledger = ledger;
         this.sagaUsage = sagaUsage;
         this.groups = groups;
+        this.aliases = aliases;
     }
 
     /** Returns null if the participant may have {@code count} more of {@code resource}, and otherwise the result of the write. */
@@ -241,11 +245,14 @@ public final class QuotaAllowances {
 
     private long getUsage(QuotaId id) {
         int participantId = id.participantId();
-        return id.resource() == QuotaId.Resource.ACCOUNTS
-                ? ledger.getAccountCount(participantId)
-                : sagaUsage.getSagaCounts().get(participantId)
+        return switch (id.resource()) {
+            case ACCOUNTS -> ledger.getAccountCount(participantId);
+            case ALIASES -> aliases.getCounts().get(participantId);
+            case OPEN_SAGAS ->
+                sagaUsage.getSagaCounts().get(participantId)
                         - sagaUsage.getLegCounts().get(participantId)
                         + groups.getCoordinatedLegCounts().get(participantId);
+        };
     }
 
     private boolean isInPhase(Allowance allowance, Phase phase, long lifetimeMillis) {

@@ -137,6 +137,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_5);
     }
 
+    /** Returns whether a snapshot has the aliases. */
+    public boolean storesAliases() {
+        return isAtLeast(LEVEL_5);
+    }
+
     // History
 
     /** Returns whether the audit log omits the repeated creation of an account. */

@@ -191,7 +191,7 @@ final class AccountOperations {
         // A closed account has no valid attestation. Until the barrier is complete, the closure has no visible effect.
         if (request.status() == AccountStatus.CLOSED
                 && account.getStatus() != AccountStatus.CLOSED
-                && !state.barriers.tryDrainAccount(request.account())) {
+                && !state.barriers.tryEndAttestations(request.account())) {
             return new ApplyResult.Resubmit(true);
         }
         if (context.getRules().countsAccountUpdates()) {

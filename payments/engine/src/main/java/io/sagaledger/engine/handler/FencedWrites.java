@@ -139,6 +139,10 @@ final class FencedWrites implements KeyScope {
             Settings settings = state.settings.getSettings();
             return () -> new Response.SettingsExcerpt(settingsWrite.selectExcerpt(settings));
         }
+        if (write instanceof Request.ForAlias change) {
+            Response alias = new AliasOperations(state).describeAlias(change.alias());
+            return () -> alias;
+        }
         Response account = state.describeAccount(state.ledger.getAccount(((Request.ForAccount) write).account()));
         return () -> account;
     }

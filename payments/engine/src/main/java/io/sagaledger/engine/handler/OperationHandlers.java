@@ -25,6 +25,12 @@ import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.alias.CreateAlias;
+import io.sagaledger.model.operation.alias.DeleteAlias;
+import io.sagaledger.model.operation.alias.GetAlias;
+import io.sagaledger.model.operation.alias.ListAliases;
+import io.sagaledger.model.operation.alias.ResolveAlias;
+import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cap.BookSettlement;
@@ -116,6 +122,7 @@ public final class OperationHandlers {
         var cuts = new CutQueries(state, authorizer);
         var reports = new ParticipantReports(state);
         var caps = new CapOperations(state);
+        var aliases = new AliasOperations(state);
         var windows = new WindowOperations(state);
         var settings = new SettingsOperations(state);
 
@@ -163,6 +170,12 @@ public final class OperationHandlers {
         addHandler(GetExposures.SPEC, caps::captureExposures);
         addHandler(BookSettlement.SPEC, caps::bookSettlement);
         addHandler(ListSettlements.SPEC, caps::listSettlements);
+        addHandler(CreateAlias.SPEC, aliases::createAlias);
+        addHandler(UpdateAlias.SPEC, aliases::updateAlias);
+        addHandler(DeleteAlias.SPEC, aliases::deleteAlias);
+        addHandler(GetAlias.SPEC, aliases::getAlias);
+        addHandler(ListAliases.SPEC, aliases::listAliases);
+        addHandler(ResolveAlias.SPEC, aliases::attestAlias);
         addHandler(CloseWindow.SPEC, windows::closeWindow);
         addHandler(GetWindow.SPEC, windows::getWindow);
         addHandler(ListWindows.SPEC, windows::listWindows);

@@ -66,7 +66,11 @@ public record ParticipantReports(MachineState state) {
         state.ledger.forEachAccountCount((participantId, accountCount) -> values.add(
                 participantId,
                 accountCount,
-                state.sagas.getUsage().getSagaCounts().get(participantId)));
+                state.sagas.getUsage().getSagaCounts().get(participantId),
+                0));
+        state.aliases
+                .getCounts()
+                .forEachAmount((participantId, aliasCount) -> values.add(participantId, 0, 0, aliasCount));
         return new ApplyResult.Ready(new Response.Usage(
                 addNames(state.settings.getSettings().participants().values(), values.toArray())));
     }
@@ -77,17 +81,19 @@ public record ParticipantReports(MachineState state) {
                 ((Response.Usage) parts.getLast()).rows().namesById();
         IntLongHashMap accountCounts = new IntLongHashMap(namesById.size());
         IntLongHashMap sagaCounts = new IntLongHashMap(namesById.size());
+        IntLongHashMap aliasCounts = new IntLongHashMap(namesById.size());
         for (MachineResponse part : parts) {
             long[] values = ((Response.Usage) part).rows().values();
             for (int offset = 0; offset < values.length; offset += Response.Usage.COLUMN_COUNT) {
                 accountCounts.addTo((int) values[offset], values[offset + 1]);
                 sagaCounts.addTo((int) values[offset], values[offset + 2]);
+                aliasCounts.addTo((int) values[offset], values[offset + 3]);
             }
         }
         LongArrayList sums = new LongArrayList();
         Stream.concat(Stream.of(Principal.OPERATOR.participantId()), namesById.keySet().stream())
                 .mapToInt(Integer::intValue)
-                .forEach(id -> sums.add(id, accountCounts.get(id), sagaCounts.get(id)));
+                .forEach(id -> sums.add(id, accountCounts.get(id), sagaCounts.get(id), aliasCounts.get(id)));
         return new Response.Usage(new ParticipantRows(namesById, sums.toArray()));
     }
 

@@ -18,15 +18,18 @@ import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
@@ -69,6 +72,42 @@ final class SagaStarter {
     }
 
     ApplyResult startTransfer(Caller caller, CreateTransfer request) {
+        ResolvedAliases resolved = request.resolvedAliases();
+        return resolved == null ? startBetweenAccounts(caller, request) : startWithAliases(caller, request, resolved);
+    }
+
+    private ApplyResult startWithAliases(Caller caller, CreateTransfer request, ResolvedAliases resolved) {
+        PartyAliases aliases = request.attributes().aliases();
+        // The alias can have moved since the attempt whose credit has survived a forced recovery.
+        long creditedPayee =
+                state.losses.isEmpty() ? 0 : LostDebits.findCreditedPayee(request, keys.hashKey(request), state.losses);
+        if (creditedPayee != 0 && (aliases.payee() != null || creditedPayee == request.payee())) {
+            return startBetweenAccounts(caller, request.withPayee(creditedPayee));
+        }
+        if (isStale(resolved.payer(), aliases.payer()) || isStale(resolved.payee(), aliases.payee())) {
+            state.aliases.countStaleAttestation();
+            return new ApplyResult.Ready(Problems.STALE_ALIAS);
+        }
+        if (request.payee() == request.account()) {
+            String field = (aliases.payee() != null ? Field.PAYEE_ALIAS : Field.PAYER_ALIAS).getName();
+            return new ApplyResult.Ready(
+                    Response.Problem.ofInvalidField(field, field + " must not name the account of the other party"));
+        }
+        // A forced recovery can lose the alias's account, whose id another participant can then take.
+        boolean hasOtherHolder = resolved.payee().isPresent()
+                && request.attestation().isPresent()
+                && request.attestation().participantId() != resolved.payee().participantId();
+        return startBetweenAccounts(caller, hasOtherHolder ? request.withPayee(0) : request);
+    }
+
+    private boolean isStale(Response.AliasAttestation attestation, @Nullable AliasHash alias) {
+        return alias != null
+                && attestation.isPresent()
+                && !Attestations.isValid(attestation, alias, engine.getStepContext());
+    }
+
+    /** The payee is 0 for an unknown alias. */
+    private ApplyResult startBetweenAccounts(Caller caller, CreateTransfer request) {
         Account payer = state.ledger.getAccount(request.account());
         if (request.currency() != null && !request.currency().equals(payer.getCurrency())) {
             return new ApplyResult.Ready(Response.Problem.ofInvalidField(
@@ -356,7 +395,11 @@ final class SagaStarter {
         if (retryResult != null) {
             return retryResult;
         }
-        engine.runSaga(saga);
+        if (saga.getPayee() == 0) {
+            engine.continueSaga(saga, StepResult.ofCheck(Reason.PAYEE_NOT_FOUND));
+        } else {
+            engine.runSaga(saga);
+        }
         return TransferResults.awaitState(state.context, caller, saga, request.getAnsweredStateMask());
     }
 

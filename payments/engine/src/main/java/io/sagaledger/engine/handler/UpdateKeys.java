@@ -16,7 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up the idempotency keys of fenced writes. Their scope is the account, or the settings, and separate from that of transfers. */
+/** Looks up the idempotency keys of fenced writes. Their scope is the account, the alias or the settings, and separate from that of transfers. */
 final class UpdateKeys {
     private final MachineState state;
 
@@ -67,6 +67,7 @@ final class UpdateKeys {
     private static long getAccount(FencedWrite fenced) {
         return switch (fenced.write()) {
             case Request.ForAccount write -> write.account();
+            case Request.ForAlias write -> write.alias().highBits() >>> 1;
             // The control shard has no accounts, so this gives each participant its own scope.
             case PutAvailability write -> Hashing.komihash5_0().hashCharsToLong(write.name()) >>> 1;
             default -> 0;

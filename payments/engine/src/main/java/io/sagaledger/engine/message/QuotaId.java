@@ -14,7 +14,8 @@ import io.sagaledger.model.Quotas;
 public record QuotaId(int participantId, Resource resource, long version) {
     public enum Resource implements Coded {
         ACCOUNTS(0),
-        OPEN_SAGAS(1);
+        OPEN_SAGAS(1),
+        ALIASES(2);
 
         private static final CodeTable<Resource> CODES = CodeTable.of(Resource.class);
 
@@ -30,7 +31,11 @@ public record QuotaId(int participantId, Resource resource, long version) {
         }
 
         public long getLimit(Quotas quotas) {
-            return this == ACCOUNTS ? quotas.accounts() : quotas.openSagas();
+            return switch (this) {
+                case ACCOUNTS -> quotas.accounts();
+                case OPEN_SAGAS -> quotas.openSagas();
+                case ALIASES -> quotas.aliases();
+            };
         }
     }
 

@@ -16,6 +16,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.EnumSet;
@@ -95,6 +96,18 @@ public final class LostDebits {
         return loss == null || !state.context.getRules().completesMissingDebits() || state.losses.isReconciling(loss)
                 ? null
                 : loss;
+    }
+
+    /** Returns the payee that an earlier attempt of {@code request} has credited before it lost its debit, or 0. */
+    public static long findCreditedPayee(CreateTransfer request, long keyHash, LossTable losses) {
+        return losses.listByKeyHash(keyHash).stream()
+                .filter(loss -> loss.transfer().debitMissing() && UNCOUNTED_STATES.contains(loss.state()))
+                .filter(loss -> request.hold()
+                        ? loss.transfer().amount() <= request.amount()
+                        : loss.transfer().amount() == request.amount())
+                .mapToLong(loss -> loss.transfer().payee())
+                .findFirst()
+                .orElse(0);
     }
 
     /** Returns whether the new {@code leg} has a missing debit whose credit its own group made, and not an earlier attempt with the same key. */

@@ -4,12 +4,14 @@ import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
+import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WriteCall;
 import io.sagaledger.replica.machine.WriteLookup;
 
-/** Adds the payee's attestation to a transfer or a hold that has none, which saves a commit. */
+/** Adds the payee's attestation to a transfer or a hold that has none, which saves a commit. Aliases are resolved before that. */
 enum PayeeLookup implements WriteLookup {
     INSTANCE;
 
@@ -19,6 +21,9 @@ enum PayeeLookup implements WriteLookup {
             return false;
         }
         var lookup = new FindPayee(((CreateTransfer) write.viewRequest(RequestFormat.INSTANCE)).payee());
+        if (lookup.account() == 0) {
+            return false;
+        }
         lookup.copyTo(read);
         read.setEnvelope(write.getPrincipal(), lookup, lookup.getShard(sharding));
         return true;
@@ -27,5 +32,16 @@ enum PayeeLookup implements WriteLookup {
     @Override
     public void addResult(RequestRow write, ResponseRow result) {
         CreateTransfer.addAttestation(write, AttestationRow.getAttestation(result));
+    }
+
+    @Override
+    public boolean needsResolution(RequestRow write) {
+        return write.getTypeCode() == CreateTransfer.SPEC.code()
+                && ((CreateTransfer) write.viewRequest(RequestFormat.INSTANCE)).needsResolution();
+    }
+
+    @Override
+    public void resolveWrite(MachineRequest write, WriteCall call) {
+        new AliasResolution((CreateTransfer) write, call).resolveAliases();
     }
 }

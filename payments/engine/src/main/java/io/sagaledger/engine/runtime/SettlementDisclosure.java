@@ -5,6 +5,7 @@ import static io.sagaledger.replica.machine.ImpliedMessages.ANY_TIME;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountResponseRow;
+import io.sagaledger.model.AliasAttestationRow;
 import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportedEntry;
@@ -36,7 +37,7 @@ enum SettlementDisclosure implements DisclosureRules {
         switch (response.getTypeCode()) {
             case TransferResponseRow.TYPE_CODE -> addTransfer(new TransferResponseRow(response), credits);
             case AccountResponseRow.TYPE_CODE -> credits.addEntity(AccountResponseRow.getId(response), ANY_TIME);
-            case AttestationRow.TYPE_CODE -> {}
+            case AttestationRow.TYPE_CODE, AliasAttestationRow.TYPE_CODE -> {}
             default -> credits.addAll();
         }
     }
@@ -62,6 +63,9 @@ enum SettlementDisclosure implements DisclosureRules {
             // Only a conflict with the state of a transfer tells how that has ended.
             case Response.Problem problem when problem.code() != ErrorCode.INVALID_STATE -> {}
             case Response.Attestation _,
+                    Response.AliasAttestation _,
+                    Response.Alias _,
+                    Response.AliasPage _,
                     Response.AccountProfile _,
                     Response.FoundTerms _,
                     Response.KeyMatchPage _,

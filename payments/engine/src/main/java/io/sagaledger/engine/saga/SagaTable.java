@@ -12,6 +12,7 @@ import io.sagaledger.engine.cap.CapAllowances;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
+import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.RefundFilter;
 import io.sagaledger.engine.table.WindowRegistry;
@@ -362,7 +363,7 @@ public final class SagaTable {
         return getCount(TransferState.APPROVING) + getCount(TransferState.HELD) + getCount(TransferState.CREDITING);
     }
 
-    public SagaStatistics getStatistics(WindowRegistry windows) {
+    public SagaStatistics getStatistics(WindowRegistry windows, AliasTable aliases) {
         return new SagaStatistics(
                 ledger.getAccountCount(),
                 getInFlightCount(),
@@ -375,7 +376,9 @@ public final class SagaTable {
                 getOldestActivationMillis(),
                 Math.min(getNextDeadlineMillis(), deferredDeadlines.getFirstDeadline()),
                 windows.getOpenWindow(),
-                windows.getClosingSinceMillis());
+                windows.getClosingSinceMillis(),
+                aliases.getCounts().getTotal(),
+                aliases.getStaleCount());
     }
 
     /** Starts a scan that adds the present holds to {@code audit}. */

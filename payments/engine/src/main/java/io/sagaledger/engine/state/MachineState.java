@@ -27,6 +27,7 @@ import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.engine.table.BookingReceipts;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.CreditBarriers;
@@ -94,6 +95,7 @@ public final class MachineState {
     public final QuotaPools quotaPools;
     public final RecentUpdates recentUpdates;
     public final NetDebitCaps caps;
+    public final AliasTable aliases;
     public final WindowRegistry windowRegistry;
 
     /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
@@ -126,8 +128,9 @@ public final class MachineState {
 
         legs = new LegTracker(context, groups, groupOutbox, awaitedPeers);
         collectedFees = new CollectedFees(context);
-        capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices);
-        quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups);
+        aliases = new AliasTable(context);
+        capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices, aliases);
+        quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups, aliases);
         quotaPools = new QuotaPools(context, settings);
         recentUpdates = new RecentUpdates(context);
         losses = new LossTable(context, config.scratchSpace());
@@ -262,6 +265,7 @@ public final class MachineState {
                 groups.takeSnapshot(),
                 bookingReceipts.takeSnapshot(),
                 caps.takeSnapshot(),
+                aliases.takeSnapshot(),
                 notices.takeSnapshot()));
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
@@ -336,6 +340,7 @@ public final class MachineState {
         groups.restore(chunks);
         bookingReceipts.restore(chunks);
         caps.restore(chunks);
+        aliases.restore(chunks);
         format.restoreNotices(chunks, notices);
     }
 

@@ -4,6 +4,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 
@@ -48,6 +49,13 @@ public final class Attestations {
                 // This shard's settings decide whether the payee's participant is asked.
                 && context.settings().isKnownParticipant(attestation.participantId())
                 && !context.settings().isSuspended(attestation.participantId());
+    }
+
+    /** Runs on the payer's shard, in the entry that starts the saga. From then on the saga keeps its accounts. */
+    public static boolean isValid(Response.AliasAttestation attestation, AliasHash alias, StepContext context) {
+        int aliasShard = alias.getShard(context.machine().getSharding());
+        return attestation.generation() == context.machine().getGeneration(aliasShard)
+                && context.barriers().isCurrent(aliasShard, alias.getShardKey(), attestation.barrierNumber());
     }
 
     /** Returns whether {@code saga} started with an attestation from another shard that is still valid. */

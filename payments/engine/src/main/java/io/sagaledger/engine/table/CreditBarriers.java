@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * Orders closures and settings after the irrevocable credits that precede them. A shard numbers its barriers, sends each to all account
+ * Orders closures, changes of aliases and settings after the irrevocable credits that precede them. A shard numbers its barriers, sends each to all account
  * shards, and puts the latest number in its attestations. A barrier and its reply share the FIFO channels with the credits. So once every
  * shard has replied, the barrier is <em>complete</em>:
  *
@@ -68,9 +68,9 @@ public final class CreditBarriers {
         return barrierNumber;
     }
 
-    /** Returns whether this shard must not attest {@code account}, because a closure waits for the credits in transit. */
-    public boolean isFenced(long account) {
-        return fences.containsAccount(account);
+    /** Returns whether this shard must not attest the account or alias {@code shardKey}, because its change waits for a barrier. */
+    public boolean isFenced(long shardKey) {
+        return fences.containsKey(shardKey);
     }
 
     /** Returns whether an attestation of {@code payee} with {@code attestedNumber} permits an irrevocable credit. */
@@ -84,17 +84,18 @@ public final class CreditBarriers {
     }
 
     /**
-     * Fences {@code account}, and returns whether no irrevocable credit can reach it any more. The caller must then close it in the same
-     * command, because that ends the fence. Otherwise it calls again in a later entry.
+     * Fences {@code shardKey}, which is that of an account or an alias. Returns whether no shard accepts its attestations, and no credit that
+     * used one is in transit. The caller must then make its change in the same command, because that ends the fence. Otherwise it calls
+     * again in a later entry.
      */
-    public boolean tryDrainAccount(long account) {
+    public boolean tryEndAttestations(long shardKey) {
         if (!context.getRules().sendsIrrevocableCredits()) {
             return true;
         }
-        long requiredNumber = fences.renewFence(account, barrierNumber + 1, context.getTimeMillis());
-        context.getStateHash().add(account, requiredNumber);
+        long requiredNumber = fences.renewFence(shardKey, barrierNumber + 1, context.getTimeMillis());
+        context.getStateHash().add(shardKey, requiredNumber);
         if (requiredNumber > barrierNumber) {
-            unsentBucketMask |= BucketMinimums.getBucketMask(account);
+            unsentBucketMask |= BucketMinimums.getBucketMask(shardKey);
             if (context.getTimeMillis() - lastBarrierMillis >= MIN_INTERVAL_MILLIS || repliedNumbers.length == 1) {
                 sendBarrier();
             }
@@ -102,7 +103,7 @@ public final class CreditBarriers {
         if (completeNumber < requiredNumber) {
             return false;
         }
-        fences.removeFence(account);
+        fences.removeFence(shardKey);
         return true;
     }
 

@@ -6,38 +6,38 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** The accounts that are not attested, because a closure waits for a barrier. An expiry is safe at any time: the next attempt needs a new barrier. */
+/** The accounts and aliases that are not attested, because their change waits for a barrier. An expiry is safe at any time: the next attempt needs a new barrier. */
 final class Fences {
     private record Fence(long barrierNumber, long expiryMillis) {}
 
     /** In the order of their expiry. */
-    private final SequencedMap<Long, Fence> fencesByAccount = new LinkedHashMap<>();
+    private final SequencedMap<Long, Fence> fencesByShardKey = new LinkedHashMap<>();
 
-    boolean containsAccount(long account) {
-        return !fencesByAccount.isEmpty() && fencesByAccount.containsKey(account);
+    boolean containsKey(long shardKey) {
+        return !fencesByShardKey.isEmpty() && fencesByShardKey.containsKey(shardKey);
     }
 
     /** Adds a fence with {@code newBarrierNumber} or extends the existing one, and returns its barrier number. */
-    long renewFence(long account, long newBarrierNumber, long timeMillis) {
-        Fence existing = fencesByAccount.get(account);
+    long renewFence(long shardKey, long newBarrierNumber, long timeMillis) {
+        Fence existing = fencesByShardKey.get(shardKey);
         long barrierNumber = existing == null ? newBarrierNumber : existing.barrierNumber();
-        fencesByAccount.putLast(account, new Fence(barrierNumber, timeMillis + FencedWrite.TIMEOUT_MILLIS));
+        fencesByShardKey.putLast(shardKey, new Fence(barrierNumber, timeMillis + FencedWrite.TIMEOUT_MILLIS));
         return barrierNumber;
     }
 
-    void removeFence(long account) {
-        fencesByAccount.remove(account);
+    void removeFence(long shardKey) {
+        fencesByShardKey.remove(shardKey);
     }
 
     void removeExpiredFences(long timeMillis) {
-        while (!fencesByAccount.isEmpty()
-                && fencesByAccount.firstEntry().getValue().expiryMillis() <= timeMillis) {
-            fencesByAccount.pollFirstEntry();
+        while (!fencesByShardKey.isEmpty()
+                && fencesByShardKey.firstEntry().getValue().expiryMillis() <= timeMillis) {
+            fencesByShardKey.pollFirstEntry();
         }
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeList(fencesByAccount.entrySet(), (entry, target) -> {
+        writer.writeList(fencesByShardKey.entrySet(), (entry, target) -> {
             target.writeVarLong(entry.getKey());
             target.writeVarLong(entry.getValue().barrierNumber());
             target.writeVarLong(entry.getValue().expiryMillis());
@@ -46,7 +46,7 @@ final class Fences {
 
     void restore(ByteReader reader) {
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            fencesByAccount.put(reader.readVarLong(), new Fence(reader.readVarLong(), reader.readVarLong()));
+            fencesByShardKey.put(reader.readVarLong(), new Fence(reader.readVarLong(), reader.readVarLong()));
         }
     }
 }

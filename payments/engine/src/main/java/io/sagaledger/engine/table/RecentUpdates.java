@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
@@ -46,7 +47,10 @@ public final class RecentUpdates {
 
     public void recordUpdate(Principal principal, FencedWrite fenced) {
         String target = findTarget(principal, fenced.write());
-        if (target == null || !context.getRules().refusesOvertakenUpdates()) {
+        // A late creation can undo a deletion, but whatever a creation overtakes is older than that deletion too.
+        if (target == null
+                || fenced.write() instanceof CreateAlias
+                || !context.getRules().refusesOvertakenUpdates()) {
             return;
         }
         long timeMillis = context.getTimeMillis();
@@ -77,6 +81,7 @@ public final class RecentUpdates {
             case RotateSigningSecret rotation -> "participant " + rotation.name();
             case RetireSigningSecrets retirement -> "participant " + retirement.name();
             case PutAvailability put -> "availability " + put.name();
+            case Request.ForAlias change -> "alias " + change.alias().toApiString();
             case PutCap put -> "cap " + put.name() + " " + put.currency();
             case PutFee put -> "fee " + put.currency();
             case RegisterCurrency registration -> "currency " + registration.currency();

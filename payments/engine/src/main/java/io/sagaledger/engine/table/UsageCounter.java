@@ -1,6 +1,7 @@
 package io.sagaledger.engine.table;
 
 import com.carrotsearch.hppc.IntLongHashMap;
+import com.carrotsearch.hppc.procedures.IntLongProcedure;
 
 /** An amount that each participant uses on one shard, with its total. It follows from the tables, so no snapshot has it. */
 public final class UsageCounter {
@@ -18,5 +19,9 @@ public final class UsageCounter {
 
     public long getTotal() {
         return total;
+    }
+
+    public void forEachAmount(IntLongProcedure action) {
+        amountsByParticipantId.forEach(action);
     }
 }

@@ -40,6 +40,11 @@ public final class SlotTable {
         return rows.get(slot);
     }
 
+    /** Returns a row that the caller must not modify. Unlike {@link #get}, it copies no page for a snapshot. */
+    public Row peek(int slot) {
+        return rows.peekRow(slot);
+    }
+
     /** See {@link RowMap#prefetchRows}. */
     public long prefetchRows(IntArrayList slots) {
         return rows.prefetchRows(slots.buffer, slots.size());

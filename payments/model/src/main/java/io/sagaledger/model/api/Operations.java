@@ -13,6 +13,12 @@ import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.alias.CreateAlias;
+import io.sagaledger.model.operation.alias.DeleteAlias;
+import io.sagaledger.model.operation.alias.GetAlias;
+import io.sagaledger.model.operation.alias.ListAliases;
+import io.sagaledger.model.operation.alias.ResolveAlias;
+import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cap.BookSettlement;
@@ -133,6 +139,12 @@ public final class Operations {
             GetExposures.SPEC,
             BookSettlement.SPEC,
             ListSettlements.SPEC,
+            CreateAlias.SPEC,
+            UpdateAlias.SPEC,
+            DeleteAlias.SPEC,
+            GetAlias.SPEC,
+            ListAliases.SPEC,
+            ResolveAlias.SPEC,
             CloseWindow.SPEC,
             GetWindow.SPEC,
             ListWindows.SPEC,

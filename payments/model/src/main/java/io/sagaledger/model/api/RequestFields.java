@@ -1,5 +1,6 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
@@ -16,6 +17,8 @@ public interface RequestFields {
     long MAX_INTEGER = (1L << 53) - 1;
 
     int getShardCount();
+
+    AliasHasher getAliasHasher();
 
     /** Returns whether the field is present, even as null. */
     boolean isPresent(Field field);

@@ -10,6 +10,7 @@ public enum ShardKey {
     TRANSFER(Request.ForTransfer.class),
     EXPLICIT(Request.ForShard.class),
     PARTICIPANT(Request.ForParticipant.class),
+    ALIAS(Request.ForAlias.class),
     /** The control shard, which holds the settings. */
     CONTROL(Request.class),
     /** Several shards at a consistent cut. The worker of the control shard coordinates them. */
@@ -31,6 +32,7 @@ public enum ShardKey {
             case TRANSFER -> ((Request.ForTransfer) request).id().shard();
             case EXPLICIT -> ((Request.ForShard) request).shard();
             case PARTICIPANT -> NetDebitCap.getPoolShard(((Request.ForParticipant) request).name(), sharding);
+            case ALIAS -> ((Request.ForAlias) request).alias().getShard(sharding);
             case CONTROL, CUT -> sharding.getControlShard();
         };
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.audit;
 
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
@@ -15,6 +16,9 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.alias.CreateAlias;
+import io.sagaledger.model.operation.alias.DeleteAlias;
+import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.cluster.FencedWrite;
@@ -79,6 +83,12 @@ public final class OperatorActions {
                         .withNumber("missing_amount", write.missingAmount());
             case CreateTransfer write ->
                 describeKeyed(write.hold() ? "create_hold" : "create_transfer", write)
+                        .withText(
+                                "payer_alias_hash",
+                                formatHash(write.attributes().aliases().payer()))
+                        .withText(
+                                "payee_alias_hash",
+                                formatHash(write.attributes().aliases().payee()))
                         .withNumber("payee", write.payee())
                         .withNumber("amount", write.amount());
             case CreateTransferGroup write -> describeGroup(write);
@@ -116,6 +126,9 @@ public final class OperatorActions {
                         .withText("currency", write.currency())
                         .withNumberUnless("window", write.window(), Settlement.NO_WINDOW)
                         .withNumber("amount", write.amount());
+            case CreateAlias write -> describeAlias("create_alias", write).withNumber("account", write.account());
+            case UpdateAlias write -> describeAlias("update_alias", write).withNumber("account", write.account());
+            case DeleteAlias write -> describeAlias("delete_alias", write);
             case RotateSigningSecret write -> describeParticipant("rotate_signing_secret", write.name());
             case RetireSigningSecrets write -> describeParticipant("retire_signing_secrets", write.name());
             case CreateToken write -> describeParticipant("create_token", write.participant());
@@ -147,6 +160,15 @@ public final class OperatorActions {
 
     private static OperatorAction describeKeyed(String name, Request.KeyedWrite write) {
         return describeAccount(name, write).withText("key", write.key());
+    }
+
+    private static OperatorAction describeAlias(String name, Request.ForAlias write) {
+        return new OperatorAction(name, "aliases/" + write.alias().toApiString())
+                .withText("type", write.alias().getType().getApiName());
+    }
+
+    private static @Nullable String formatHash(@Nullable AliasHash hash) {
+        return hash == null ? null : hash.toApiString();
     }
 
     private static OperatorAction describeGroup(CreateTransferGroup write) {
@@ -207,7 +229,8 @@ public final class OperatorActions {
                 .withText("account_id_ranges", Objects.toString(write.controls().idRanges(), null))
                 .withText("quotas", describePatch(write.quotas()))
                 .withNumberUnless(Field.QUOTA_ACCOUNTS.getName(), quotas.accounts(), Quotas.UNLIMITED)
-                .withNumberUnless(Field.QUOTA_OPEN_SAGAS.getName(), quotas.openSagas(), Quotas.UNLIMITED);
+                .withNumberUnless(Field.QUOTA_OPEN_SAGAS.getName(), quotas.openSagas(), Quotas.UNLIMITED)
+                .withNumberUnless(Field.QUOTA_ALIASES.getName(), quotas.aliases(), Quotas.UNLIMITED);
     }
 
     private static OperatorAction describeRetention(PutRetention write) {

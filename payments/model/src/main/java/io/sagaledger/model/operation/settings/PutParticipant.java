@@ -107,7 +107,8 @@ public record PutParticipant(
                         Field.ACCOUNT_ID_RANGES,
                         Field.QUOTAS,
                         Field.QUOTA_ACCOUNTS,
-                        Field.QUOTA_OPEN_SAGAS),
+                        Field.QUOTA_OPEN_SAGAS,
+                        Field.QUOTA_ALIASES),
                 ResultShape.STORED_OBJECT,
                 (fields, call) -> executeRoute(fields, call, requestFactory));
     }
@@ -136,7 +137,8 @@ public record PutParticipant(
         }
         return Patch.of(new Quotas(
                 fields.getIntegerOrDefault(Field.QUOTA_ACCOUNTS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED),
-                fields.getIntegerOrDefault(Field.QUOTA_OPEN_SAGAS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED)));
+                fields.getIntegerOrDefault(Field.QUOTA_OPEN_SAGAS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED),
+                fields.getIntegerOrDefault(Field.QUOTA_ALIASES, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED)));
     }
 
     private static String parseUrl(RequestFields fields, Field field) {

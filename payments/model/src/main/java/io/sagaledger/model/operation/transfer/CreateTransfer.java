@@ -5,10 +5,12 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferKind;
@@ -30,6 +32,7 @@ import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.Objects;
@@ -81,8 +84,18 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     private static final int DUPLICATE_FLAG = 1024;
 
+    /** Announces {@link ResolvedAliases} after those fields. */
+    private static final int RESOLVED_FLAG = 128;
+
     private static final FieldSet BODY_FIELDS = FieldSet.of(
-            Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
+                    Field.PAYER,
+                    Field.PAYEE,
+                    Field.AMOUNT,
+                    Field.CURRENCY,
+                    Field.TIMEOUT_MS,
+                    Field.REFERENCE,
+                    Field.METADATA)
+            .union(TransferParties.ALIAS_FIELDS);
 
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
             TYPE_CODE,
@@ -177,7 +190,11 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     /** The options that {@code tail} has under {@code flags}. */
-    private record DecodedTail(byte[] tail, int flags, Options options) {}
+    private record DecodedTail(
+            byte[] tail,
+            int flags,
+            Options options,
+            @Nullable ResolvedAliases resolvedAliases) {}
 
     private final RowRecord record;
     private @Nullable DecodedTail decodedTail;
@@ -291,6 +308,52 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         return new CreateTransfer(copy);
     }
 
+    /** Returns this transfer, which {@link #needsResolution}, with the accounts of its aliases. An unknown payee stays 0. */
+    public CreateTransfer withResolvedAliases(ResolvedAliases resolved) {
+        var copy = new RowRecord(0, ATTESTED_LAYOUT.getColumnCount());
+        copyTo(copy);
+        copy.set(ACCOUNT, account() != 0 ? account() : resolved.payer().account());
+        copy.set(PAYEE, payee() != 0 ? payee() : resolved.payee().account());
+        copy.set(FLAGS, record.get(FLAGS) | RESOLVED_FLAG);
+        copy.writeTail(tail -> {
+            tail.writeRaw(record.getTail(), 0, record.getTail().length);
+            resolved.writeTo(tail);
+        });
+        return new CreateTransfer(copy);
+    }
+
+    /** Returns this transfer with {@code newPayee}, and without an attestation of the payee. */
+    public CreateTransfer withPayee(long newPayee) {
+        var copy = new RowRecord(0, LAYOUT.getColumnCount());
+        setTerms(copy, account(), packedKey(), newPayee, amount(), timeoutMillis());
+        copy.set(FLAGS, record.get(FLAGS));
+        copy.setTail(record.getTail());
+        return new CreateTransfer(copy);
+    }
+
+    /** Returns whether an alias stands for a party whose account is still 0. */
+    public boolean needsResolution() {
+        return (account() == 0 || payee() == 0)
+                && (record.get(FLAGS) & RESOLVED_FLAG) == 0
+                && !attributes().aliases().isEmpty();
+    }
+
+    /** Returns the argument of {@link #withResolvedAliases}, or null. It is not compared on a retry. */
+    public @Nullable ResolvedAliases resolvedAliases() {
+        if ((record.get(FLAGS) & RESOLVED_FLAG) == 0) {
+            return null;
+        }
+        var _ = getOptions();
+        return Objects.requireNonNull(decodedTail).resolvedAliases();
+    }
+
+    /** Until its payer is known, a transfer goes to the worker of the payer's alias. */
+    @Override
+    public int getShard(Sharding sharding) {
+        AliasHash payerAlias = account() == 0 ? attributes().aliases().payer() : null;
+        return payerAlias == null ? sharding.getShard(account()) : payerAlias.getShard(sharding);
+    }
+
     /** Adds {@code attestation} to the transfer in {@code target}, unless it is absent. */
     public static void addAttestation(RowRecord target, Response.Attestation attestation) {
         if (attestation.isHint()) {
@@ -389,7 +452,12 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         }
         DecodedTail decoded = decodedTail;
         if (decoded == null || decoded.tail() != record.getTail() || decoded.flags() != flags) {
-            decoded = new DecodedTail(record.getTail(), flags, Options.readFrom(record.createTailReader(), flags));
+            ByteReader tail = record.createTailReader();
+            decoded = new DecodedTail(
+                    record.getTail(),
+                    flags,
+                    Options.readFrom(tail, flags),
+                    (record.get(FLAGS) & RESOLVED_FLAG) == 0 ? null : ResolvedAliases.readFrom(tail));
             decodedTail = decoded;
         }
         return decoded.options();
@@ -408,15 +476,14 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     private static void parseFields(RequestFields fields, boolean hold, RowRecord target) {
-        long payer = fields.getPositiveInteger(Field.PAYER);
-        long payee = parsePayee(fields, payer);
+        TransferParties parties = TransferParties.parseFields(fields);
         long amount = fields.getPositiveInteger(Field.AMOUNT);
         long timeoutMillis =
                 hold ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS) : parseTimeoutMillis(fields);
         String reference = parseReference(fields);
         boolean waitForOutcome = parseWaitForOutcome(fields);
         PackedKey key = fields.getPackedKey();
-        setTerms(target, payer, key, payee, amount, timeoutMillis);
+        setTerms(target, parties.payer(), key, parties.payee(), amount, timeoutMillis);
         setOptions(
                 target,
                 hold,
@@ -426,7 +493,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                         reference,
                         fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
                         TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false))
-                                .withIso(fields.getIsoData()),
+                                .withIso(fields.getIsoData())
+                                .withAliases(parties.aliases()),
                         Response.Attestation.NONE,
                         NO_DEADLINE));
     }
@@ -455,7 +523,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     public boolean isRetryOf(Response.Transfer original) {
         return original.kind() == (hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
                 && original.attributes().group() == null
-                && payee() == original.payee()
+                && attributes().aliases().equals(original.attributes().aliases())
+                && (attributes().aliases().payee() != null || payee() == original.payee())
                 && amount() == original.amount()
                 && computeDeadlineMillis(original.getStartMillis()) == original.deadlineMillis()
                 && attributes().hasTransactionId() == original.attributes().hasTransactionId()

@@ -1,0 +1,57 @@
+package io.sagaledger.model.operation.alias;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.AliasHash;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldSet;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** Moves an alias to {@code account}, which belongs to {@code participantId}, once no shard accepts its attestations. */
+public record UpdateAlias(AliasHash alias, long account, int participantId)
+        implements Request.ForAlias, Request.Fenceable {
+    public static final OperationSpec<UpdateAlias> SPEC = new OperationSpec<>(
+            228,
+            FeatureLevel.LEVEL_5,
+            UpdateAlias.class,
+            Authorization.ANY_CALLER,
+            WorkClass.NEW_WRITE,
+            ShardKey.ALIAS,
+            Idempotency.NONE,
+            reader -> new UpdateAlias(AliasHash.readFrom(reader), reader.readVarLong(), reader.readVarInt()),
+            List.of(new ApiRoute(
+                    "update_alias",
+                    "POST /v1/aliases/update",
+                    FieldSet.of(Field.KEY),
+                    ParsedAlias.FIELDS.with(Field.ACCOUNT),
+                    ResultShape.ACCOUNT,
+                    UpdateAlias::executeRoute)));
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        ParsedAlias alias = ParsedAlias.parseFields(fields);
+        long account = fields.getPositiveInteger(Field.ACCOUNT);
+        alias.submitForAccount(account, call, participantId -> new UpdateAlias(alias.hash(), account, participantId));
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        alias.writeTo(writer);
+        writer.writeVarLong(account);
+        writer.writeVarLong(participantId);
+    }
+}
