@@ -389,10 +389,11 @@ paths:
     post:
       operationId: acceptTransfer
       tags: [transfers]
-      summary: Capture a hold (payee's participant)
+      summary: Capture a hold (payee's participant), or return a recalled payment (original payee's participant)
       description: >-
         Answers with the terminal transfer, whichever decision won. An accept of another amount after a capture, a
-        plain transfer, or a hold that is still approving gets 409 invalid_state.
+        plain transfer, or a hold that is still approving gets 409 invalid_state. A recall whose amount cannot be paid gets
+        409 insufficient_funds or invalid_state, and stays open.
       parameters:
         - $ref: '#/components/parameters/TransferId'
       requestBody:
@@ -406,7 +407,7 @@ paths:
     post:
       operationId: rejectTransfer
       tags: [transfers]
-      summary: Release a hold (payee's participant)
+      summary: Release a hold (payee's participant), or refuse a recall (original payee's participant)
       description: >-
         Answers with the terminal transfer, whichever decision won. A plain transfer, or a hold that is still
         approving, gets 409 invalid_state.
@@ -468,6 +469,47 @@ paths:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/transfers/{id}/recalls:
+    post:
+      operationId: createRecall
+      tags: [transfers]
+      summary: Ask the payee's participant to return a completed payment (payer's participant)
+      description: >-
+        Answers with a held transfer of kind recall, from the original's payee to its payer, for all that is not refunded.
+        It holds no money until it is accepted. The key is scoped to the original, which may be 13 months old. A payment
+        with an open recall gets 409 recall_exists.
+      parameters:
+        - $ref: '#/components/parameters/TransferId'
+        - $ref: '#/components/parameters/IdempotencyKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewRecall'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/recalls:
+    get:
+      operationId: listRecalls
+      tags: [transfers]
+      summary: List the open recalls that the caller has requested or must decide
+      description: >-
+        The order is unspecified. A sequence of pages has every recall that stays open throughout exactly once.
+      parameters:
+        - {name: account, in: query, description: Only recalls with this payer or payee., schema: {$ref: '#/components/schemas/AccountId'}}
+        - name: participant
+          in: query
+          description: Only recalls whose payer or payee belongs to this participant.
+          schema: {$ref: '#/components/schemas/ParticipantName'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page of recalls.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RecallPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/batch:
     post:
       operationId: executeBatch
@@ -502,8 +544,8 @@ paths:
         - $ref: '#/components/parameters/Follow'
         - name: include
           in: query
-          description: Also reports each hold when it becomes held, as a transfer line with that state.
-          schema: {type: string, enum: [holds]}
+          description: Also reports each hold or recall when it becomes held, as a transfer line with that state.
+          schema: {type: string, enum: [holds, recalls, 'holds,recalls']}
         - name: from
           in: query
           description: Starts at the transfers that ended at or after this time. It cannot be combined with cursor.
@@ -1876,6 +1918,17 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
         reason_code: {$ref: '#/components/schemas/ReasonCode'}
         timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 25000, description: By default 10000.}
+        reference: {$ref: '#/components/schemas/Reference'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+    NewRecall:
+      type: object
+      additionalProperties: false
+      required: [reason_code]
+      properties:
+        reason_code: {$ref: '#/components/schemas/ReasonCode'}
+        timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 7776000000, description: By default 21 days.}
+        reference: {$ref: '#/components/schemas/Reference'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
     AliasType: {type: string, enum: [iban, phone, email]}
     AliasValue: {type: string, minLength: 1, maxLength: 254, description: In any spelling. A phone number starts with + and its country code.}
     AliasName:
@@ -1984,11 +2037,11 @@ components:
       required: [id, kind, key, payer, payee, amount, fee, currency, state, captured_amount, reason, deadline]
       properties:
         id: {type: string, description: Opaque.}
-        kind: {type: string, enum: [transfer, hold, refund, deposit, withdrawal, fee_sweep]}
+        kind: {type: string, enum: [transfer, hold, refund, recall, deposit, withdrawal, fee_sweep]}
         key:
           type: string
           nullable: true
-          description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant.
+          description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant. That of a recall is shown to its requester.
         payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
         payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal or an unknown payee_alias.}
         payer_alias_hash: {type: string, description: The hash of the request's payer_alias.}
@@ -2034,12 +2087,12 @@ components:
             - issuance_limit_exceeded
             - voided
             - null
-        reason_code: {type: string, nullable: true, description: 'That of the verdict or reject that ended the transfer, or else that of a refund.'}
+        reason_code: {type: string, nullable: true, description: 'That of the verdict or reject that ended the transfer, or else that of a refund or recall.'}
         deadline: {type: string, format: date-time}
         reference: {$ref: '#/components/schemas/Reference'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         voidable: {type: boolean, description: Absent unless it is true.}
-        refund_of: {type: string, description: The id of the refunded transfer.}
+        refund_of: {type: string, description: The id of the refunded or recalled transfer.}
         group_id: {type: string, description: The group of which this is a leg. Shown like key.}
         leg: {type: integer, description: 'The index in that group, from 0.'}
         window: {type: integer, format: int32, description: The settlement window of a transfer that completed under 0.5.0 or later.}
@@ -2080,12 +2133,19 @@ components:
       properties:
         holds: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
         next_cursor: {type: string, nullable: true}
+    RecallPage:
+      type: object
+      additionalProperties: false
+      required: [recalls, next_cursor]
+      properties:
+        recalls: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
+        next_cursor: {type: string, nullable: true}
     Step:
       type: object
       additionalProperties: false
       required: [name, site, epoch, time]
       properties:
-        name: {type: string, enum: [hold, check, reserve_cap, approve, resolve_payee, payee_approve, accept, commit, collect_fees, credit, settle, release]}
+        name: {type: string, enum: [recall, hold, check, reserve_cap, approve, resolve_payee, payee_approve, accept, commit, collect_fees, credit, settle, release]}
         site: {type: string}
         epoch: {type: integer, format: int64}
         time: {type: string, format: date-time}
@@ -2124,6 +2184,8 @@ components:
             - submit_verdict
             - acknowledge_messages
             - create_refund
+            - create_recall
+            - list_recalls
             - create_transfer_group
             - get_transfer_group
             - get_transfer
@@ -2241,6 +2303,7 @@ components:
         - $ref: '#/components/schemas/ExportPage'
         - $ref: '#/components/schemas/Currencies'
         - $ref: '#/components/schemas/HoldPage'
+        - $ref: '#/components/schemas/RecallPage'
         - $ref: '#/components/schemas/KeyMatchPage'
         - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'
@@ -2269,7 +2332,7 @@ components:
         stream: {type: string, description: The id for acknowledgements.}
         error: {$ref: '#/components/schemas/Problem'}
         sequence: {type: integer, format: int64, description: Counts the messages of this stream from 1.}
-        type: {type: string, enum: [approve, approve_credit, completed, credited, cancel]}
+        type: {type: string, enum: [approve, approve_credit, completed, credited, cancel, recall_requested, recall_completed, recall_compensated]}
         transfer_id: {type: string}
         epoch: {type: integer, format: int64, description: The epoch for the verdict.}
         site: {type: string, description: 'In the first line the site of the stream, and otherwise that of the owner.'}
@@ -2283,7 +2346,7 @@ components:
         currency: {$ref: '#/components/schemas/Currency'}
         reference: {type: string, nullable: true}
         metadata: {type: object, additionalProperties: {type: string}}
-        key: {type: string, description: Only for the participant of the payer.}
+        key: {type: string, description: Only for the participant that sent it.}
         group_id: {type: string}
         leg: {type: integer}
         refund_of: {type: string}
@@ -2793,6 +2856,8 @@ components:
             - cap_not_found
             - alias_not_found
             - alias_exists
+            - insufficient_funds
+            - recall_exists
             - net_debit_cap_exceeded
             - body_too_large
             - line_too_long

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param includeHolds whether each hold also appears when it becomes held, with that state
  * @param partition from 0 to before {@code partitionCount}. All transfers of one payer are in one partition.
  * @param partitionCount at most the cluster's number of shards
+ * @param includeRecalls like {@code includeHolds}, for recalls
  */
-public record EventSelection(@Nullable Instant from, boolean includeHolds, int partition, int partitionCount) {
+public record EventSelection(
+        @Nullable Instant from, boolean includeHolds, int partition, int partitionCount, boolean includeRecalls) {
     /** Every terminal transfer that the caller may see. */
     public static final EventSelection ALL = new EventSelection(null, false, 0, 1);
 
@@ -23,16 +25,24 @@ public record EventSelection(@Nullable Instant from, boolean includeHolds, int p
         }
     }
 
+    public EventSelection(@Nullable Instant from, boolean includeHolds, int partition, int partitionCount) {
+        this(from, includeHolds, partition, partitionCount, false);
+    }
+
+    public EventSelection withRecalls(boolean included) {
+        return new EventSelection(from, includeHolds, partition, partitionCount, included);
+    }
+
     public EventSelection withFrom(@Nullable Instant time) {
-        return new EventSelection(time, includeHolds, partition, partitionCount);
+        return new EventSelection(time, includeHolds, partition, partitionCount, includeRecalls);
     }
 
     public EventSelection withHolds(boolean included) {
-        return new EventSelection(from, included, partition, partitionCount);
+        return new EventSelection(from, included, partition, partitionCount, includeRecalls);
     }
 
     public EventSelection withPartition(int index, int count) {
-        return new EventSelection(from, includeHolds, index, count);
+        return new EventSelection(from, includeHolds, index, count, includeRecalls);
     }
 
     String createPath(@Nullable String cursor, boolean follow) {
@@ -41,7 +51,9 @@ public record EventSelection(@Nullable Instant from, boolean includeHolds, int p
             query.add("follow=false");
         }
         if (includeHolds) {
-            query.add("include=holds");
+            query.add(includeRecalls ? "include=holds,recalls" : "include=holds");
+        } else if (includeRecalls) {
+            query.add("include=recalls");
         }
         if (partitionCount > 1) {
             query.add("partition=" + partition).add("partition_count=" + partitionCount);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch that of the owner, which a verdict must name
  * @param deadline the RFC 3339 time at which the transfer expires
- * @param key only in a message to the payer's participant, like {@code groupId} and {@code leg}
+ * @param key only in a message to the participant that sent it, like {@code groupId} and {@code leg}
  * @param reason why the transfer of a {@code CANCEL} was compensated
  * @param document the ISO 20022 message, if the participant has chosen that format
  * @param details in a request without a {@code document}, the parties and the remittance of a payment that was sent as a pacs.008
@@ -54,10 +54,23 @@ public record Message(
         COMPLETED,
         /** Reports that the transfer was compensated. */
         @JsonProperty("cancel")
-        CANCEL;
+        CANCEL,
+        /** Reports to both participants that a recall awaits the decision of its payer's participant. */
+        @JsonProperty("recall_requested")
+        RECALL_REQUESTED,
+        /** Reports to both that {@code amount} was returned. */
+        @JsonProperty("recall_completed")
+        RECALL_COMPLETED,
+        /** Reports to both that a recall has ended without a return. */
+        @JsonProperty("recall_compensated")
+        RECALL_COMPENSATED;
 
         public boolean isNotice() {
-            return this == CREDITED || this == COMPLETED || this == CANCEL;
+            return this != APPROVE && this != APPROVE_CREDIT;
+        }
+
+        public boolean isRecallNotice() {
+            return this == RECALL_REQUESTED || this == RECALL_COMPLETED || this == RECALL_COMPENSATED;
         }
     }
 }

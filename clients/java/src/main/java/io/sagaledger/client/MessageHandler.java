@@ -25,4 +25,7 @@ public interface MessageHandler {
 
     /** Stores the outcome of a transfer. The notice is acknowledged when this returns, and is then never sent again. */
     void recordOutcome(Message notice) throws InterruptedException;
+
+    /** Like {@link #recordOutcome}, for the request or the outcome of a recall. By default it discards the notice, and the recall stays open. */
+    default void recordRecall(Message notice) throws InterruptedException {}
 }

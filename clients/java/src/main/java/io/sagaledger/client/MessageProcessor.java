@@ -88,7 +88,11 @@ final class MessageProcessor {
     private CompletableFuture<?> startRecording(Message notice) {
         var recorded = new CompletableFuture<Boolean>();
         startTask(() -> {
-            handler.recordOutcome(notice);
+            if (notice.type().isRecallNotice()) {
+                handler.recordRecall(notice);
+            } else {
+                handler.recordOutcome(notice);
+            }
             return recorded.complete(true);
         });
         return recorded;

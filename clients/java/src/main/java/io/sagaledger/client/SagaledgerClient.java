@@ -267,12 +267,36 @@ public final class SagaledgerClient implements AutoCloseable {
     /** A null {@code timeoutMillis} selects the default of 10 s. */
     public CompletableFuture<Transfer> createRefund(
             String id, String key, long amount, @Nullable String reasonCode, @Nullable Long timeoutMillis) {
-        ObjectNode line =
-                createLine("create_refund").put("id", id).put("key", key).put("amount", amount);
-        if (timeoutMillis != null) {
-            line.put("timeout_ms", timeoutMillis);
-        }
-        return submitWrite(putReasonCode(line, reasonCode), Transfer.class);
+        return createRefund(new NewRefund(id, key, amount, reasonCode, timeoutMillis, null, Map.of()));
+    }
+
+    public CompletableFuture<Transfer> createRefund(NewRefund refund) {
+        return submitWrite(createLine("create_refund", refund), Transfer.class);
+    }
+
+    /** Completes with the held recall, whose id the payee's participant passes to {@link #acceptRecall} or {@link #rejectRecall}. */
+    public CompletableFuture<Transfer> createRecall(NewRecall recall) {
+        return submitWrite(createLine("create_recall", recall), Transfer.class);
+    }
+
+    /** Returns the recalled amount. Without funds it fails with the code {@code insufficient_funds}, and the recall stays open. */
+    public CompletableFuture<Transfer> acceptRecall(String id) {
+        return acceptHold(id);
+    }
+
+    /** Returns only {@code amount}, which ends the recall too. */
+    public CompletableFuture<Transfer> acceptRecall(String id, long amount) {
+        return acceptHold(id, amount);
+    }
+
+    public CompletableFuture<Transfer> rejectRecall(String id, @Nullable String reasonCode) {
+        return rejectHold(id, reasonCode);
+    }
+
+    /** Like {@link #listHolds}. The {@code payer} of a recall is the account that would return the money. */
+    public CompletableFuture<RecallPage> listRecalls(HoldFilter filter, int limit, @Nullable String cursor) {
+        ObjectNode line = createLine("list_recalls", filter).put("limit", limit);
+        return submitRead(cursor == null ? line : line.put("cursor", cursor), RecallPage.class);
     }
 
     public CompletableFuture<Transfer> getTransfer(String id) {
@@ -711,6 +735,10 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private static ObjectNode createParticipantLine(String name) {
         return createLine("put_participant").put("name", name);
+    }
+
+    private static ObjectNode createLine(String operation, Record fields) {
+        return createLine(operation).setAll(ApiJson.MAPPER.<ObjectNode>valueToTree(fields));
     }
 
     private static ObjectNode createLine(String operation) {

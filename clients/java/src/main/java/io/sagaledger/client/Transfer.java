@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A movement of money. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339.
  *
- * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code deposit}, {@code withdrawal} or {@code fee_sweep}
- * @param key null unless the caller is the operator, or the payer's participant of a transfer, hold or refund
+ * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code recall}, {@code deposit}, {@code withdrawal} or {@code fee_sweep}
+ * @param key null unless the caller is the operator, or the payer's participant of a transfer, hold or refund, or the requester of a recall
  * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal, or an unknown alias
  * @param state null only if a newer node reports a state that this client does not know
  * @param refundedAmount the total of the completed refunds in a read, or null if it is unknown, as in an export; 0 in events and the results of writes
  * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
- * @param refundOf the id of the transfer that a refund returns
+ * @param refundOf the id of the transfer that a refund or recall returns
  * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}
  * @param window the settlement window, once the transfer has completed
  * @param payerAliasHash the {@link Alias#hash} by which the request named the payer, like {@code payeeAliasHash}

@@ -117,7 +117,16 @@ class OpenApiCoverageTest {
                 "submitVerdict",
                 client -> client.submitVerdict("id", true, 1),
                 client -> client.submitVerdict("id", ApprovalType.APPROVE_CREDIT, false, 1, "AC04"));
-        addCalls("createRefund", client -> client.createRefund("id", "key", 1, "MD06", 7_000L));
+        addCalls(
+                "createRefund",
+                client -> client.createRefund("id", "key", 1, "MD06", 7_000L),
+                client -> client.createRefund(
+                        new NewRefund("id", "key", 1).withReference("reference").withMetadata(TRANSFER.metadata())));
+        addCalls(
+                "createRecall",
+                client ->
+                        client.createRecall(new NewRecall("id", "key", "FRAD", 1L, "reference", TRANSFER.metadata())));
+        addCalls("listRecalls", client -> client.withLocalReads().listRecalls(new HoldFilter(1L, "bank"), 2, "cursor"));
         addCalls(
                 "streamEvents",
                 client -> client.listEvents("cursor", 1, true),

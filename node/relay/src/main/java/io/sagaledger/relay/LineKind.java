@@ -17,7 +17,9 @@ public enum LineKind implements Coded {
     /** Any other compensation. */
     CANCELED(4),
     /** Declined with AB08, because the notified payee was offline. */
-    OFFLINE(5);
+    OFFLINE(5),
+    /** The request or the outcome of a recall. */
+    RECALL(6);
 
     static final CodeTable<LineKind> CODES = CodeTable.of(LineKind.class);
 
@@ -32,6 +34,7 @@ public enum LineKind implements Coded {
         return switch (task.type()) {
             case REQUEST -> REQUEST;
             case CREDIT_NOTICE -> CREDITED;
+            case RECALL_REQUESTED, RECALL_COMPLETED, RECALL_COMPENSATED -> RECALL;
             case CANCEL_NOTICE -> description == null ? CANCELED : classifyCancel(task.role(), description);
         };
     }

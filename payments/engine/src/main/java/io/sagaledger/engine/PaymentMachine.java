@@ -332,7 +332,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public boolean isPending(EndpointCall call) {
         ApprovalTask task = (ApprovalTask) call;
         if (task.isNotice()) {
-            return state.notices.containsNotice(task.role(), task.id().sequence());
+            return state.notices.containsNotice(task.role(), task.getNoticeNumber());
         }
         StepDefinition step = state.sagas.findCurrentStep(task.id());
         return step != null && step.name() == task.role().getStep();

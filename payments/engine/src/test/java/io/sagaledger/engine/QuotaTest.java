@@ -105,6 +105,20 @@ class QuotaTest {
     }
 
     @Test
+    void countsARecallAgainstItsRequester() {
+        var fixture = new RecallFixture(new TestCluster(), PAYEE);
+        TestCluster cluster = fixture.cluster;
+        Response.Transfer recall = fixture.openRecall("recall");
+        setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 1));
+
+        Request hold = createRequest("hold", PAYEE, 1, true);
+        assertProblem(submitUntilAnswered(cluster, fixture.bank, hold), ErrorCode.QUOTA_EXCEEDED);
+        cluster.runSaga(new RejectHold(recall.id()));
+        cluster.advanceTime(1_000);
+        assertThat(submitUntilAnswered(cluster, fixture.bank, hold)).isInstanceOf(Response.Transfer.class);
+    }
+
+    @Test
     void refusesAGroupWithMoreLegsThanTheQuotaAtOnce() {
         var fixture = new GroupFixture();
         setQuotas(fixture.cluster, new Quotas(Quotas.UNLIMITED, 1));

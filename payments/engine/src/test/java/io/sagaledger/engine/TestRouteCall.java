@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
@@ -49,6 +50,7 @@ final class TestRouteCall implements RouteCall {
                 ? InvocationHandler.invokeDefault(proxy, method, arguments)
                 : switch (method.getName()) {
                     case "getShardCount" -> TestCluster.SHARDING.shardCount();
+                    case "getMetadata" -> values.getOrDefault(Field.METADATA, Metadata.EMPTY);
                     case "getKeySpelling" -> values.get(Field.KEY);
                     case "isAlternativeSelected" -> arguments[2].equals(values.get((Field) arguments[0]));
                     case "hasValue", "hasObject", "isPresent" -> values.containsKey((Field) arguments[0]);

@@ -77,7 +77,9 @@ public final class ReasonCodes {
             case PARTICIPANT_NOT_FOUND -> createRejection(payment, INVALID_BIC, error);
             case IDEMPOTENCY_KEY_REUSED -> createRejection(payment, "AM05", error);
             case DEADLINE_PASSED -> createRejection(payment, "AB03", error);
+            case INSUFFICIENT_FUNDS -> createRejection(payment, "AM04", error);
             case INVALID_STATE,
+                    RECALL_EXISTS,
                     CONFLICT,
                     STALE_EPOCH,
                     PRECONDITION_FAILED,

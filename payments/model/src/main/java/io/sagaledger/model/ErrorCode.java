@@ -37,6 +37,8 @@ public enum ErrorCode implements Coded {
     DEADLINE_PASSED(50, 409),
     ALIAS_NOT_FOUND(46, 404),
     ALIAS_EXISTS(47, 409),
+    INSUFFICIENT_FUNDS(42, 409),
+    RECALL_EXISTS(43, 409),
     PRECONDITION_FAILED(18, 412);
 
     public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);

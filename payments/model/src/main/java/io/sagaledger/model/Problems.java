@@ -12,6 +12,9 @@ public final class Problems {
     public static final Response.Problem NOT_PAYEE = new Response.Problem(
             ErrorCode.FORBIDDEN, "only the payee's participant may accept, reject or refund a transfer");
 
+    public static final Response.Problem NOT_PAYER =
+            new Response.Problem(ErrorCode.FORBIDDEN, "only the payer's participant may recall a transfer");
+
     public static final Response.Problem SHARD_OVERLOADED =
             new Response.Problem(ErrorCode.OVERLOADED, Refusal.SHARD_OVERLOADED.detail());
 

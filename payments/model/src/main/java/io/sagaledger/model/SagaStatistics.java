@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.MachineStatistics;
 /**
  * Replicated counters of one shard.
  *
+ * @param recalls the open recalls, which are among the sagas in flight
  * @param inherited approving or crediting sagas that entered that work under an earlier epoch and are not yet held or terminal
  * @param oldestActiveMillis since when the oldest approving or crediting saga has been active, or 0
  * @param nextDeadlineMillis the earliest deadline of an approving or held saga, or {@link Long#MAX_VALUE}
@@ -20,6 +21,7 @@ public record SagaStatistics(
         long inFlight,
         long approving,
         long held,
+        long recalls,
         long inherited,
         long completed,
         long compensated,
@@ -47,6 +49,7 @@ public record SagaStatistics(
         writer.writeVarLong(inFlight);
         writer.writeVarLong(approving);
         writer.writeVarLong(held);
+        writer.writeVarLong(recalls);
         writer.writeVarLong(inherited);
         writer.writeVarLong(completed);
         writer.writeVarLong(compensated);
@@ -61,6 +64,7 @@ public record SagaStatistics(
 
     public static SagaStatistics readFrom(ByteReader reader) {
         return new SagaStatistics(
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

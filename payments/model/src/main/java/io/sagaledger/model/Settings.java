@@ -130,6 +130,15 @@ public record Settings(
                     || findEndpointUrl(role) != null;
         }
 
+        /** Returns the role whose endpoint gets the notices of recalls, preferably {@code side}, or null without an endpoint. A stream gets them always. */
+        public @Nullable ApprovalRole findRecallEndpoint(ApprovalRole side) {
+            if (pullsMessages() || findEndpointUrl(side) != null) {
+                return side;
+            }
+            ApprovalRole otherSide = side == ApprovalRole.PAYER ? ApprovalRole.PAYEE : ApprovalRole.PAYER;
+            return findEndpointUrl(otherSide) == null ? null : otherSide;
+        }
+
         public boolean pullsMessages() {
             return delivery.pull();
         }

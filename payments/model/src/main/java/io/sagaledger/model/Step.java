@@ -8,6 +8,7 @@ import java.util.Objects;
 public record Step(Name name, int site, long epoch, long timeMillis) {
     /** Declared in the order in which a transfer lists its steps. */
     public enum Name implements Coded {
+        RECALL(12),
         HOLD(0),
         CHECK(1),
         RESERVE_CAP(11),

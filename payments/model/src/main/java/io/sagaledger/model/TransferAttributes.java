@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisionReasonCode why a bank declined or rejected the transfer
  * @param voidable whether the payer's participant may release the hold
  * @param group present in a leg of a transfer group
+ * @param recalled present in a recall
  */
 public record TransferAttributes(
         Metadata metadata,
@@ -18,17 +19,19 @@ public record TransferAttributes(
         @Nullable String decisionReasonCode,
         boolean voidable,
         @Nullable GroupMembership group,
+        @Nullable RecalledPayment recalled,
         PartyAliases aliases,
         TransactionIdState transactionIdState,
         @Nullable IsoData iso) {
     public static final TransferAttributes NONE = new TransferAttributes(
-            Metadata.EMPTY, null, null, false, null, PartyAliases.NONE, TransactionIdState.NONE, null);
+            Metadata.EMPTY, null, null, false, null, null, PartyAliases.NONE, TransactionIdState.NONE, null);
 
     private static final int METADATA_FLAG = 1;
     private static final int REFUND_REASON_CODE_FLAG = 2;
     private static final int DECISION_REASON_CODE_FLAG = 4;
     private static final int VOIDABLE_FLAG = 8;
     private static final int GROUP_FLAG = 16;
+    private static final int RECALLED_FLAG = 32;
     private static final int TRANSACTION_ID_FLAG = 64;
     private static final int PAYER_ALIAS_FLAG = 128;
     private static final int PAYEE_ALIAS_FLAG = 256;
@@ -39,31 +42,43 @@ public record TransferAttributes(
         return metadata.isEmpty() && !voidable
                 ? NONE
                 : new TransferAttributes(
-                        metadata, null, null, voidable, null, PartyAliases.NONE, TransactionIdState.NONE, null);
+                        metadata, null, null, voidable, null, null, PartyAliases.NONE, TransactionIdState.NONE, null);
     }
 
-    public static TransferAttributes ofRefund(@Nullable String reasonCode) {
-        return reasonCode == null
-                ? NONE
-                : new TransferAttributes(
-                        Metadata.EMPTY,
-                        reasonCode,
-                        null,
-                        false,
-                        null,
-                        PartyAliases.NONE,
-                        TransactionIdState.NONE,
-                        null);
-    }
-
-    public TransferAttributes withDecisionReasonCode(String reasonCode) {
+    public static TransferAttributes ofRefund(Metadata metadata, @Nullable String reasonCode) {
         return new TransferAttributes(
-                metadata, refundReasonCode, reasonCode, voidable, group, aliases, transactionIdState, iso);
+                metadata, reasonCode, null, false, null, null, PartyAliases.NONE, TransactionIdState.NONE, null);
+    }
+
+    public TransferAttributes withDecisionReasonCode(@Nullable String reasonCode) {
+        return new TransferAttributes(
+                metadata, refundReasonCode, reasonCode, voidable, group, recalled, aliases, transactionIdState, iso);
     }
 
     public TransferAttributes withGroup(GroupMembership newGroup) {
         return new TransferAttributes(
-                metadata, refundReasonCode, decisionReasonCode, voidable, newGroup, aliases, transactionIdState, iso);
+                metadata,
+                refundReasonCode,
+                decisionReasonCode,
+                voidable,
+                newGroup,
+                recalled,
+                aliases,
+                transactionIdState,
+                iso);
+    }
+
+    public TransferAttributes withRecalled(RecalledPayment original) {
+        return new TransferAttributes(
+                metadata,
+                refundReasonCode,
+                decisionReasonCode,
+                voidable,
+                group,
+                original,
+                aliases,
+                transactionIdState,
+                iso);
     }
 
     public TransferAttributes withAliases(PartyAliases newAliases) {
@@ -75,6 +90,7 @@ public record TransferAttributes(
                         decisionReasonCode,
                         voidable,
                         group,
+                        recalled,
                         newAliases,
                         transactionIdState,
                         iso);
@@ -84,7 +100,7 @@ public record TransferAttributes(
         return state == transactionIdState
                 ? this
                 : new TransferAttributes(
-                        metadata, refundReasonCode, decisionReasonCode, voidable, group, aliases, state, iso);
+                        metadata, refundReasonCode, decisionReasonCode, voidable, group, recalled, aliases, state, iso);
     }
 
     /** Returns {@code this} if {@code newIso} is null. */
@@ -97,6 +113,7 @@ public record TransferAttributes(
                         decisionReasonCode,
                         voidable,
                         group,
+                        recalled,
                         aliases,
                         transactionIdState,
                         newIso);
@@ -131,6 +148,7 @@ public record TransferAttributes(
                 | (decisionReasonCode == null ? 0 : DECISION_REASON_CODE_FLAG)
                 | (voidable ? VOIDABLE_FLAG : 0)
                 | (group == null ? 0 : GROUP_FLAG)
+                | (recalled == null ? 0 : RECALLED_FLAG)
                 | (hasTransactionId() ? TRANSACTION_ID_FLAG : 0)
                 | (isUnclaimed() ? UNCLAIMED_FLAG : 0)
                 | (aliases.payer() == null ? 0 : PAYER_ALIAS_FLAG)
@@ -151,6 +169,9 @@ public record TransferAttributes(
         }
         if (group != null) {
             group.writeTo(writer);
+        }
+        if (recalled != null) {
+            recalled.writeTo(writer);
         }
         if (aliases.payer() != null) {
             aliases.payer().writeTo(writer);
@@ -174,6 +195,7 @@ public record TransferAttributes(
                 (flags & DECISION_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
                 (flags & VOIDABLE_FLAG) != 0,
                 (flags & GROUP_FLAG) == 0 ? null : GroupMembership.readFrom(reader),
+                (flags & RECALLED_FLAG) == 0 ? null : RecalledPayment.readFrom(reader),
                 PartyAliases.of(
                         (flags & PAYER_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader),
                         (flags & PAYEE_ALIAS_FLAG) == 0 ? null : AliasHash.readFrom(reader)),

@@ -11,7 +11,9 @@ public enum TransferKind implements Coded {
     REFUND(2),
     DEPOSIT(3),
     WITHDRAWAL(4),
-    FEE_SWEEP(5);
+    FEE_SWEEP(5),
+    /** A refund that its payee's participant has requested. Its payer is the original's payee. */
+    RECALL(6);
 
     public static final CodeTable<TransferKind> CODES = CodeTable.of(TransferKind.class);
 
@@ -24,6 +26,16 @@ public enum TransferKind implements Coded {
     @Override
     public int getCode() {
         return code;
+    }
+
+    /** Returns whether a transfer of this kind returns money of an original, and counts in the total of its refunds. */
+    public boolean returnsOriginal() {
+        return this == REFUND || this == RECALL;
+    }
+
+    /** Returns the id of the participant that requested a saga of this kind, which sees its key and whose quota it uses. */
+    public int selectRequesterId(int payerParticipantId, int payeeParticipantId) {
+        return this == RECALL ? payeeParticipantId : payerParticipantId;
     }
 
     /**

@@ -70,6 +70,6 @@ public interface TransferView {
         return principal.isOperator()
                 || (payer() != 0
                         && (payee() != 0 || attributes().aliases().payee() != null)
-                        && principal.canAccess(payerParticipantId()));
+                        && principal.canAccess(kind().selectRequesterId(payerParticipantId(), payeeParticipantId())));
     }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a route answers with: a shard's {@link Response}, or a part of one that only a gateway holds. */
 public sealed interface View
         permits Response,
+                View.RecallPage,
                 View.RefundedTransfer,
                 View.Participant,
                 View.Participants,
@@ -89,4 +90,6 @@ public sealed interface View
     record AliasWithValue(Response.Alias alias, String value) implements View {}
 
     record RetentionPeriods(Retention retention) implements View {}
+
+    record RecallPage(Response.HoldPage page) implements View {}
 }

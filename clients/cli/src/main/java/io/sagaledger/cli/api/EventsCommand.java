@@ -56,6 +56,9 @@ final class EventsCommand implements Callable<Integer> {
     @Option(names = "--include-holds", description = "Also show each hold when it becomes held.")
     private boolean includeHolds;
 
+    @Option(names = "--include-recalls", description = "Also show each recall when it is requested.")
+    private boolean includeRecalls;
+
     @Option(
             names = "--limit",
             paramLabel = "COUNT",
@@ -74,7 +77,7 @@ final class EventsCommand implements Callable<Integer> {
     }
 
     private EventSelection createSelection() {
-        return new EventSelection(from, includeHolds, partition.index, partition.count);
+        return new EventSelection(from, includeHolds, partition.index, partition.count, includeRecalls);
     }
 
     /** Returns when the reader fails or the standard output is closed. */

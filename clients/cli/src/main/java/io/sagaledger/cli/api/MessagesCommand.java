@@ -64,6 +64,11 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
         printMessage(notice);
     }
 
+    @Override
+    public void recordRecall(Message notice) {
+        printMessage(notice);
+    }
+
     /** A notice that was not written must not be acknowledged. */
     private void printMessage(Message message) {
         api.printResult(message, MessagesCommand::formatMessage);
@@ -76,7 +81,7 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
         if (message.document() != null) {
             return message.document();
         }
-        return "%s transfer_id=%s epoch=%d payer=%d payee=%d amount=%d currency=%s%s"
+        return "%s transfer_id=%s epoch=%d payer=%d payee=%d amount=%d currency=%s%s%s"
                 .formatted(
                         message.type().name().toLowerCase(Locale.ROOT),
                         message.transferId(),
@@ -85,6 +90,7 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
                         message.payee(),
                         message.amount(),
                         message.currency(),
+                        message.refundOf() == null ? "" : " refund_of=" + message.refundOf(),
                         message.reason() == null ? "" : " reason=" + message.reason());
     }
 }

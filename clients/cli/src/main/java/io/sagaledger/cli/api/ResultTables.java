@@ -7,6 +7,7 @@ import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.EntryPage;
 import io.sagaledger.client.HoldPage;
 import io.sagaledger.client.KeyMatchPage;
+import io.sagaledger.client.RecallPage;
 import io.sagaledger.client.Transfer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,6 +91,22 @@ public final class ResultTables {
     static String formatKeyMatches(KeyMatchPage page) {
         Table table = new Table("ACCOUNT", "TRANSFER");
         page.matches().forEach(match -> table.addRow(match.account(), match.transferId()));
+        return formatPage(table, page.nextCursor());
+    }
+
+    static String formatRecalls(RecallPage page) {
+        Table table =
+                new Table("ID", "ORIGINAL", "REQUESTER", "REASON CODE", "PAYER", "AMOUNT", "CURRENCY", "DEADLINE");
+        page.recalls()
+                .forEach(recall -> table.addRow(
+                        recall.id(),
+                        recall.refundOf(),
+                        recall.payeeParticipant(),
+                        recall.reasonCode(),
+                        recall.payer(),
+                        recall.amount(),
+                        recall.currency(),
+                        recall.deadline()));
         return formatPage(table, page.nextCursor());
     }
 

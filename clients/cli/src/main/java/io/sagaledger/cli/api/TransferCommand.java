@@ -2,16 +2,15 @@ package io.sagaledger.cli.api;
 
 import io.sagaledger.client.Alias;
 import io.sagaledger.client.ApprovalType;
-import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.KeyMatchPage;
+import io.sagaledger.client.NewRecall;
+import io.sagaledger.client.NewRefund;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code transfer} commands. */
 @Command(
         name = "transfer",
-        description = "Create, decide, refund and read transfers.",
+        description = "Create, decide, refund, recall and read transfers.",
         subcommands = EventsCommand.class)
 public final class TransferCommand {
     private static final int MIN_PRINTED_MATCH_COUNT = 100;
@@ -47,17 +46,11 @@ public final class TransferCommand {
                 description = "The time until the deadline. Required for a hold.")
         private @Nullable Long timeoutMillis;
 
-        @Option(names = "--reference", paramLabel = "TEXT", description = "Text to store with the transfer.")
-        private @Nullable String reference;
+        @Mixin
+        private TransferTextOptions texts = new TransferTextOptions();
 
         @Option(names = "--currency", paramLabel = "CODE", description = "Fail unless the payer has this currency.")
         private @Nullable String currency;
-
-        @Option(
-                names = "--metadata",
-                paramLabel = "KEY=VALUE",
-                description = "A pair to store with the transfer. Repeatable.")
-        private Map<String, String> metadata = new HashMap<>();
 
         @Mixin
         private KeyedAmount money = new KeyedAmount();
@@ -72,9 +65,9 @@ public final class TransferCommand {
                     payee,
                     money.getAmount(),
                     timeoutMillis,
-                    reference,
+                    texts.reference,
                     currency,
-                    metadata,
+                    texts.metadata,
                     false,
                     null,
                     payeeAlias);
@@ -97,37 +90,14 @@ public final class TransferCommand {
     }
 
     @Command(name = "holds", description = "List open holds.")
-    int listHolds(
-            @Mixin ApiInvocation api,
-            @Option(names = "--account", paramLabel = "ID", description = "Only holds with this payer or payee.")
-                    @Nullable
-                    Long account,
-            @Option(
-                            names = "--participant",
-                            paramLabel = "NAME",
-                            description = "Only holds whose payer or payee it has.")
-                    @Nullable
-                    String participant,
-            @Option(
-                            names = "--limit",
-                            paramLabel = "COUNT",
-                            defaultValue = "100",
-                            description = "At most 200. Default: 100.")
-                    int limit,
-            @Option(
-                            names = "--cursor",
-                            paramLabel = "CURSOR",
-                            description = "The cursor that the previous page printed.")
-                    @Nullable
-                    String cursor)
-            throws IOException {
+    int listHolds(@Mixin ApiInvocation api, @Mixin OpenSagaListOptions list) throws IOException {
         return api.runOperation(
-                client -> client.listHolds(new HoldFilter(account, participant), limit, cursor),
+                client -> client.listHolds(list.toFilter(), list.limit, list.cursor),
                 ResultTables::formatHolds,
                 _ -> true);
     }
 
-    @Command(name = "accept", description = "Capture a hold, or --amount of it.")
+    @Command(name = "accept", description = "Capture a hold or return a recalled payment, or --amount of it.")
     int acceptHold(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") String id,
@@ -136,7 +106,7 @@ public final class TransferCommand {
         return api.runTransfer(client -> amount == null ? client.acceptHold(id) : client.acceptHold(id, amount));
     }
 
-    @Command(name = "reject", description = "Release a hold as the payee's participant.")
+    @Command(name = "reject", description = "Release a hold as the payee's participant, or refuse a recall.")
     int rejectHold(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id, @Mixin ReasonCodeOption reason)
             throws IOException {
         return api.runOperation(
@@ -186,6 +156,7 @@ public final class TransferCommand {
             @Parameters(paramLabel = "ID") String id,
             @Mixin KeyedAmount money,
             @Mixin ReasonCodeOption reason,
+            @Mixin TransferTextOptions texts,
             @Option(
                             names = "--timeout-ms",
                             paramLabel = "MILLIS",
@@ -193,8 +164,45 @@ public final class TransferCommand {
                     @Nullable
                     Long timeoutMillis)
             throws IOException {
-        return api.runTransfer(client -> client.createRefund(
-                id, money.getOrGenerateKey(), money.getAmount(), reason.getReasonCode(), timeoutMillis));
+        return api.runTransfer(client -> client.createRefund(new NewRefund(
+                id,
+                money.getOrGenerateKey(),
+                money.getAmount(),
+                reason.getReasonCode(),
+                timeoutMillis,
+                texts.reference,
+                texts.metadata)));
+    }
+
+    @Command(name = "recall", description = "Ask the payee's participant to return a completed transfer.")
+    int createRecall(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "ID") String id,
+            @Mixin KeyOption key,
+            @Option(
+                            names = "--reason-code",
+                            required = true,
+                            paramLabel = "CODE",
+                            description = "The reason, such as FRAD or DUPL of ISO 20022.")
+                    String reasonCode,
+            @Mixin TransferTextOptions texts,
+            @Option(
+                            names = "--timeout-ms",
+                            paramLabel = "MILLIS",
+                            description = "How long the decision may take (default: 21 days).")
+                    @Nullable
+                    Long timeoutMillis)
+            throws IOException {
+        return api.runTransfer(client -> client.createRecall(
+                new NewRecall(id, key.getOrGenerateKey(), reasonCode, timeoutMillis, texts.reference, texts.metadata)));
+    }
+
+    @Command(name = "recalls", description = "List open recalls.")
+    int listRecalls(@Mixin ApiInvocation api, @Mixin OpenSagaListOptions list) throws IOException {
+        return api.runOperation(
+                client -> client.listRecalls(list.toFilter(), list.limit, list.cursor),
+                ResultTables::formatRecalls,
+                _ -> true);
     }
 
     @Command(name = "search", description = "Find the transfers that have a key, in any account.")

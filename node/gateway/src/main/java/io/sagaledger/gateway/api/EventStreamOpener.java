@@ -6,12 +6,14 @@ import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +59,7 @@ final class EventStreamOpener {
         int shardCount = context.gateway().config().shardCount();
         this.queue = context.gateway().queues().getQueue(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
-        boolean includesHolds = fields.hasValue(Field.INCLUDE);
-        if (includesHolds && !fields.getString(Field.INCLUDE).equals("holds")) {
-            throw Fields.createViolation(Field.INCLUDE, "must be holds");
-        }
+        Set<TransferKind> heldKinds = parseHeldKinds(fields);
         if (cursor != null && fields.hasValue(Field.FROM)) {
             throw Fields.createViolation(Field.FROM, "cannot be combined with cursor");
         }
@@ -68,7 +67,7 @@ final class EventStreamOpener {
                 ? Math.max(1, TimeRange.parseFields(fields).fromMillis())
                 : 0;
         EventPartition partition = EventPartition.parseFields(fields);
-        this.subscription = new EventSubscription(request.credential().principal(), includesHolds, partition);
+        this.subscription = new EventSubscription(request.credential().principal(), heldKinds, partition);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
         this.resumedCursor = cursor == null || startsAtEnd
                 ? null
@@ -171,5 +170,17 @@ final class EventStreamOpener {
                 ? Fields.createViolation(
                         Field.CURSOR, "covers writes that a forced recovery lost; use an earlier cursor or none")
                 : null;
+    }
+
+    private static Set<TransferKind> parseHeldKinds(Fields fields) {
+        if (!fields.hasValue(Field.INCLUDE)) {
+            return Set.of();
+        }
+        return switch (fields.getString(Field.INCLUDE)) {
+            case "holds" -> Set.of(TransferKind.HOLD);
+            case "recalls" -> Set.of(TransferKind.RECALL);
+            case "holds,recalls", "recalls,holds" -> Set.of(TransferKind.HOLD, TransferKind.RECALL);
+            default -> throw Fields.createViolation(Field.INCLUDE, "must be holds, recalls or holds,recalls");
+        };
     }
 }

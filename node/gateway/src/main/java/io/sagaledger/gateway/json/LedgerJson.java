@@ -71,6 +71,7 @@ public final class LedgerJson {
     private static final byte[] START_WITH_ACCOUNTS = encodeTemplate("{'accounts':[");
     private static final byte[] START_WITH_ENTRIES = encodeTemplate("{'entries':[");
     private static final byte[] START_WITH_HOLDS = encodeTemplate("{'holds':[");
+    private static final byte[] START_WITH_RECALLS = encodeTemplate("{'recalls':[");
     static final byte[] NEXT_CURSOR = encodeTemplate(",'next_cursor':");
     private static final byte[] COUNTERPARTY = encodeTemplate(",'counterparty':");
     private static final byte[] NO_DETAILS = encodeTemplate(",'counterparty':null,'fee':null,'reference':null");
@@ -311,8 +312,18 @@ public final class LedgerJson {
 
     public static void writeHolds(JsonOutput output, Response.HoldPage page, Principal viewer, boolean includeSteps)
             throws IOException {
-        writeArray(
-                output, START_WITH_HOLDS, page.holds(), (_, hold) -> writeTransfer(output, hold, viewer, includeSteps));
+        writeOpenSagas(output, START_WITH_HOLDS, page, viewer, includeSteps);
+    }
+
+    public static void writeRecalls(JsonOutput output, Response.HoldPage page, Principal viewer, boolean includeSteps)
+            throws IOException {
+        writeOpenSagas(output, START_WITH_RECALLS, page, viewer, includeSteps);
+    }
+
+    private static void writeOpenSagas(
+            JsonOutput output, byte[] start, Response.HoldPage page, Principal viewer, boolean includeSteps)
+            throws IOException {
+        writeArray(output, start, page.holds(), (_, hold) -> writeTransfer(output, hold, viewer, includeSteps));
         finishPage(output, page.nextCursor());
     }
 

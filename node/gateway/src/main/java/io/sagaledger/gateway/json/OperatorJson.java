@@ -57,7 +57,7 @@ public final class OperatorJson {
             case View.Currencies(List<String> registered) -> writeCurrencies(json, registered);
             case View.Fees fees -> writeFees(json, fees);
             case View.RetentionPeriods(Retention retention) -> writeRetention(json, retention);
-            case Response _, View.TransferGroup _, View.RefundedTransfer _ ->
+            case Response _, View.TransferGroup _, View.RefundedTransfer _, View.RecallPage _ ->
                 throw new IllegalStateException("no route answers with a response of type "
                         + view.getClass().getSimpleName());
         }

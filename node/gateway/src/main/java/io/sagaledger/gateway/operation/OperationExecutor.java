@@ -218,6 +218,8 @@ public final class OperationExecutor {
                         ExportJson.writePage(output, page, gateway.config().shardCount());
             case Response.HoldPage page ->
                 (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
+            case View.RecallPage(Response.HoldPage page) ->
+                (output, includeSteps) -> LedgerJson.writeRecalls(output, page, viewer, includeSteps);
             case Response.AccountPage page -> (output, _) -> LedgerJson.writeAccountPage(output, page);
             case View.TransferGroup group ->
                 (output, includeSteps) -> LedgerJson.writeGroup(output, group, viewer, includeSteps);

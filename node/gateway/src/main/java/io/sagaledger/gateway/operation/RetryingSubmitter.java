@@ -4,9 +4,10 @@ import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.GetRecallTotal;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.ReturnRequest;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -46,10 +47,12 @@ public final class RetryingSubmitter implements RequestSubmitter {
 
     @Override
     public Consumer<Response> wrapCallback(Principal principal, Request request, Consumer<Response> callback) {
-        // A refund restarts as a whole, because each of these requests carries values that an earlier one has read.
+        // A refund or recall restarts as a whole, because each of these requests carries values that an earlier one has
+        // read.
         if (request instanceof GetRefundOriginal
                 || request instanceof GetRefundTotal
-                || request instanceof CreateRefund) {
+                || request instanceof GetRecallTotal
+                || request instanceof ReturnRequest) {
             return callback;
         }
         return response -> {

@@ -40,6 +40,9 @@ final class ApprovalCodec implements LineEncoder {
     private static final byte[] CANCEL_START = encodeLineStart("cancel");
     private static final byte[] CREDITED_START = encodeLineStart("credited");
     private static final byte[] COMPLETED_START = encodeLineStart("completed");
+    private static final byte[] RECALL_REQUESTED_START = encodeLineStart("recall_requested");
+    private static final byte[] RECALL_COMPLETED_START = encodeLineStart("recall_completed");
+    private static final byte[] RECALL_COMPENSATED_START = encodeLineStart("recall_compensated");
     private static final byte[] EPOCH = JsonOutput.encodeTemplate(",'epoch':");
     private static final byte[] SITE = JsonOutput.encodeTemplate(",'site':");
     private static final byte[] PAYER = JsonOutput.encodeTemplate(",'payer':");
@@ -88,6 +91,9 @@ final class ApprovalCodec implements LineEncoder {
             case REQUEST -> REQUEST_STARTS[task.role().getCode()];
             case CANCEL_NOTICE -> CANCEL_START;
             case CREDIT_NOTICE -> task.role() == ApprovalRole.PAYER ? COMPLETED_START : CREDITED_START;
+            case RECALL_REQUESTED -> RECALL_REQUESTED_START;
+            case RECALL_COMPLETED -> RECALL_COMPLETED_START;
+            case RECALL_COMPENSATED -> RECALL_COMPENSATED_START;
         };
         output.writeTransferId(lineStart, task.id());
         output.writeNumber(EPOCH, epoch);
@@ -115,7 +121,7 @@ final class ApprovalCodec implements LineEncoder {
         } else {
             output.writeMetadata(METADATA, details.attributes().metadata());
         }
-        if (role == ApprovalRole.PAYER) {
+        if (role == (description.kind() == TransferKind.RECALL ? ApprovalRole.PAYEE : ApprovalRole.PAYER)) {
             output.writeKey(KEY, details.key());
             GroupMembership group = details.attributes().group();
             if (group != null) {

@@ -54,8 +54,12 @@ public final class ReplicaMetrics {
                 status -> SagaStatistics.of(status).approving());
         addGauge(
                 "sagas_held",
-                "Holds that await a decision",
+                "Holds and recalls that await a decision",
                 status -> SagaStatistics.of(status).held());
+        addGauge(
+                "recalls_open",
+                "Recalls that have not ended",
+                status -> SagaStatistics.of(status).recalls());
         addGauge(
                 "sagas_inherited",
                 "Active sagas begun under an earlier epoch",

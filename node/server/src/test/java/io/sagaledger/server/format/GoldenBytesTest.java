@@ -31,18 +31,21 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.RecalledPayment;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
@@ -128,6 +131,13 @@ class GoldenBytesTest {
                 "CreateTransfer/attested",
                 new CreateTransfer(15, "key", 11, 16, 10_000, null, false, true)
                         .withAttestation(SampleGenerator.FULL.createSample(Response.Attestation.class)),
+                Request::writeTo,
+                Operations::readRequest);
+        golden.<Request>addValue(
+                "CreateRefund/details",
+                SampleGenerator.MINIMAL
+                        .createSample(CreateRefund.class)
+                        .withDetails("reference", TransferAttributes.NONE.withRecalled(new RecalledPayment(7, 8))),
                 Request::writeTo,
                 Operations::readRequest);
         FencedWrite fenced = SampleGenerator.FULL.createSample(FencedWrite.class);
@@ -299,7 +309,8 @@ class GoldenBytesTest {
         for (Step.Name step :
                 generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
             if ((featureLevel > FeatureLevel.LEVEL_2 || step.getCode() <= LAST_LEVEL_2_STEP_CODE)
-                    && (featureLevel > FeatureLevel.LEVEL_4 || step != Step.Name.RESERVE_CAP)) {
+                    && (featureLevel > FeatureLevel.LEVEL_4 || step != Step.Name.RESERVE_CAP)
+                    && (step != Step.Name.RECALL || kind == TransferKind.RECALL)) {
                 transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
             }
         }

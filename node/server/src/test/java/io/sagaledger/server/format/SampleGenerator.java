@@ -12,7 +12,9 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
@@ -75,6 +77,33 @@ public enum SampleGenerator {
         }
     }
 
+    /** The fields that a {@link CreateRefund} of release 0.4.0 has. */
+    private record RefundFields(
+            long account,
+            String key,
+            long payee,
+            long amount,
+            TransferId original,
+            long originalCapturedAmount,
+            long originalFinishedAtMillis,
+            Response.RefundTotal storedTotal,
+            @Nullable String reasonCode,
+            long timeoutMillis) {
+        CreateRefund toRequest() {
+            return new CreateRefund(
+                    account,
+                    key,
+                    payee,
+                    amount,
+                    original,
+                    originalCapturedAmount,
+                    originalFinishedAtMillis,
+                    storedTotal,
+                    reasonCode,
+                    timeoutMillis);
+        }
+    }
+
     public <T> T createSample(Class<T> type) {
         return type.cast(createValue(type, ""));
     }
@@ -93,7 +122,7 @@ public enum SampleGenerator {
     }
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
-        if (path.equals(".announcement")) {
+        if (path.equals(".announcement") || path.endsWith(".recalled")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return null;
         }
@@ -146,6 +175,8 @@ public enum SampleGenerator {
             case "java.util.UUID" -> new UUID(number, 2);
             case "io.sagaledger.model.operation.transfer.CreateTransfer" ->
                 ((TransferFields) createInstance(TransferFields.class, path)).toRequest();
+            case "io.sagaledger.model.operation.transfer.CreateRefund" ->
+                ((RefundFields) createInstance(RefundFields.class, path)).toRequest();
             case "io.sagaledger.model.PackedKey" ->
                 PackedKey.of((String) createValue(String.class, path.replace("packedKey", "key")));
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);

@@ -245,7 +245,8 @@ public final class CapacityGuard {
         return sagaUsage.getSagaCounts().get(participantId) * SAGA_ROW_BYTES
                 + sagaUsage.getDetailBytes().get(participantId)
                 + groups.getUsedBytes().get(participantId)
-                + notices.getBytes(ApprovalRole.PAYER, participantId);
+                + notices.getBytes(ApprovalRole.PAYER, participantId)
+                + notices.getRecallBytes(participantId);
     }
 
     private long getUnallocatedSagaBytes() {

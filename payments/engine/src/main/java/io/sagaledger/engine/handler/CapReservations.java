@@ -128,7 +128,7 @@ public final class CapReservations implements WaitingSagas, ChannelListener {
             return;
         }
         if (result != StepResult.Progress.SKIPPED) {
-            saga.setStep(Step.Name.RESERVE_CAP, saga.getFirstStep());
+            saga.setStep(Step.Name.RESERVE_CAP, Objects.requireNonNull(saga.findStep(Step.Name.HOLD)));
         }
         engine.continueSaga(saga, result);
     }

@@ -143,7 +143,7 @@ public final class KeyLookup implements KeyScope {
                 stored -> stored == null ? new ApplyResult.Resubmit(false) : answerRetry(write, stored));
     }
 
-    private static ApplyResult answerRetry(Request.KeyedWrite write, TransferRecord stored) {
+    static ApplyResult answerRetry(Request.KeyedWrite write, TransferRecord stored) {
         Response.Transfer original = stored.toResponse();
         return write.isRetryOf(original)
                 ? TransferResults.awaitState(original, write.getAnsweredStateMask())

@@ -56,17 +56,21 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
+import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRecallTotal;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.ListRecalls;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
@@ -97,6 +101,7 @@ public final class OperationHandlers {
     private final LossTable losses;
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
+    private final RecallLookup recallLookup;
     private final AuditLog auditLog;
     private final TransferGroups groups;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
@@ -111,13 +116,15 @@ public final class OperationHandlers {
         var starter = new SagaStarter(state, history, engine, keys);
         groups = new TransferGroups(
                 state, keys, new GroupCoordinator(state, history), new GroupBranches(state, engine, starter));
-        var decisions = new SagaDecisions(state, engine);
+        var refunds = new RefundQueries(state);
+        recallLookup = new RecallLookup(state, refunds);
+        var recalls = new RecallOperations(state, engine, starter, recallLookup);
+        var decisions = new SagaDecisions(state, engine, recalls);
         var accounts = new AccountOperations(state, history, engine, groups);
         var groupQueries = new GroupQueries(state, history);
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
         var historyQueries = new HistoryQueries(state);
-        var refunds = new RefundQueries(state);
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
         var reports = new ParticipantReports(state);
@@ -128,6 +135,10 @@ public final class OperationHandlers {
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
         addHandler(CreateRefund.SPEC, starter::startRefund);
+        addHandler(CreateRecall.SPEC, recalls::startRecall);
+        addHandler(GetRecallTotal.SPEC, recallLookup::getRecallTotal);
+        addHandler(FindRecall.SPEC, recallLookup::findRecall);
+        addHandler(ListRecalls.SPEC, transfers::listRecalls);
         addHandler(SweepFees.SPEC, starter::startSweep);
         addHandler(CreateTransferGroup.SPEC, groups::startGroup);
         addHandler(RetryLeg.SPEC, (_, request) -> starter.retryLeg(request));
@@ -239,7 +250,11 @@ public final class OperationHandlers {
     }
 
     public KeyScope getKeyScope(Request write) {
-        return write instanceof FencedWrite ? fencedWrites : keys;
+        return switch (write) {
+            case FencedWrite _ -> fencedWrites;
+            case CreateRecall _ -> recallLookup;
+            default -> keys;
+        };
     }
 
     public ApplyResult resolveRetry(Principal principal, Request write) {

@@ -29,7 +29,6 @@ import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what ends the wait of a saga for a participant: a verdict, an accept, a reject or a void. The first one, or the deadline, wins. */
@@ -40,6 +39,7 @@ final class SagaDecisions {
     private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
+    private final RecallOperations recalls;
 
     /** Uses only immutable values, because it runs off the apply thread for a finished saga. */
     @FunctionalInterface
@@ -47,7 +47,14 @@ final class SagaDecisions {
         Response.@Nullable Problem findProblem(TransferRecord transfer);
     }
 
-    SagaDecisions(MachineState state, SagaEngine engine) {
+    @FunctionalInterface
+    private interface Decision {
+        /** Ends the wait of {@code saga}, or returns why it continues. */
+        Response.@Nullable Problem applyTo(Saga saga);
+    }
+
+    SagaDecisions(MachineState state, SagaEngine engine, RecallOperations recalls) {
+        this.recalls = recalls;
         this.state = state;
         this.context = state.context;
         this.engine = engine;
@@ -60,8 +67,12 @@ final class SagaDecisions {
                 hold -> validateAmount(hold, request),
                 hold -> findOtherCapture(hold, request),
                 saga -> {
+                    if (saga.getKind() == TransferKind.RECALL) {
+                        return recalls.acceptRecall(caller.principal(), saga, getAcceptedAmount(saga, request));
+                    }
                     saga.setCapturedAmount(getAcceptedAmount(saga, request));
                     engine.continueSaga(saga, StepResult.Progress.DONE);
+                    return null;
                 });
     }
 
@@ -69,6 +80,7 @@ final class SagaDecisions {
         return decideHold(caller, request.id(), _ -> null, _ -> null, saga -> {
             saga.setDecisionReasonCode(request.reasonCode());
             engine.compensateSaga(saga, Reason.REJECTED);
+            return null;
         });
     }
 
@@ -118,11 +130,7 @@ final class SagaDecisions {
 
     /** A problem of {@code conflictFinder} concerns an earlier accept, and counts only if the hold completes. */
     private ApplyResult decideHold(
-            Caller caller,
-            TransferId id,
-            Validator decisionValidator,
-            Validator conflictFinder,
-            Consumer<Saga> decision) {
+            Caller caller, TransferId id, Validator decisionValidator, Validator conflictFinder, Decision decision) {
         Principal principal = context.getRules().authorizesHoldDecisions() ? caller.principal() : Principal.OPERATOR;
         Validator validator = transfer -> {
             Response.Problem problem = validateHoldDecision(principal, transfer);
@@ -149,7 +157,10 @@ final class SagaDecisions {
             return new ApplyResult.GenerationRead(_ -> outcome);
         }
         if (saga.isWaitingFor(StepKind.AWAIT_DECISION) && !engine.expireIfOverdue(saga)) {
-            decision.accept(saga);
+            Response.Problem refusal = decision.applyTo(saga);
+            if (refusal != null) {
+                return new ApplyResult.Ready(refusal);
+            }
         }
         return TransferResults.awaitState(context, caller, saga, TransferState.TERMINAL_MASK);
     }
@@ -251,12 +262,20 @@ final class SagaDecisions {
         if (!transfer.isVisibleTo(principal)) {
             return Problems.TRANSFER_NOT_FOUND;
         }
+        if (transfer.getKind() == TransferKind.RECALL) {
+            return principal.canAccess(transfer.getPayerParticipantId())
+                    ? null
+                    : createProblem(
+                            ErrorCode.FORBIDDEN,
+                            transfer,
+                            "is a recall that only the original payee's participant may decide");
+        }
         boolean payeeKnown = transfer.getPayeeParticipantId() != Response.Transfer.UNKNOWN_PARTICIPANT;
         if (payeeKnown && !principal.canAccess(transfer.getPayeeParticipantId())) {
             return Problems.NOT_PAYEE;
         }
         if (transfer.getKind() != TransferKind.HOLD) {
-            return createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold");
+            return createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold or a recall");
         }
         if (transfer.getState() == TransferState.APPROVING) {
             return createProblem(ErrorCode.INVALID_STATE, transfer, "has state=approving, expected held");
@@ -282,7 +301,11 @@ final class SagaDecisions {
         if (request.amount() > hold.getAmount()) {
             return Response.Problem.ofInvalidField(
                     Field.AMOUNT.getName(),
-                    "amount=%d exceeds the held amount %d".formatted(request.amount(), hold.getAmount()));
+                    "amount=%d exceeds the %s amount %d"
+                            .formatted(
+                                    request.amount(),
+                                    hold.getKind() == TransferKind.RECALL ? "recalled" : "held",
+                                    hold.getAmount()));
         }
         return null;
     }

@@ -55,9 +55,9 @@ final class SagaStarter {
                     .formatted(
                             OutcomeNotices.MAX_COUNT_PER_ENDPOINT, OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT >> 20));
 
-    private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
+    static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
             ErrorCode.OVERLOADED,
-            "The refund took over a minute to reach its shard, or the shard has recovered since. The request had no effect.");
+            "The request took over a minute to reach its shard, or the shard has recovered since. The request had no effect.");
 
     private final MachineState state;
     private final HistoryAppender history;
@@ -171,9 +171,9 @@ final class SagaStarter {
                 definition,
                 payer.getCurrencyNumber(),
                 request.amount(),
-                null,
+                request.reference(),
                 request.original(),
-                TransferAttributes.ofRefund(request.reasonCode()));
+                request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
         return runSaga(caller, request, saga);
     }
@@ -333,7 +333,8 @@ final class SagaStarter {
     }
 
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
-    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId, Request.KeyedWrite request) {
+    @Nullable
+    ApplyResult checkAdmission(Principal principal, int participantId, Request.KeyedWrite request) {
         Response.Problem problem = checkCapacity(principal, participantId);
         return problem == null
                 ? state.quotaAllowances.checkSagaQuota(participantId, 1, request)
@@ -388,7 +389,7 @@ final class SagaStarter {
         }
     }
 
-    private ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
+    ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
         saga.request = request;
         saga.startedByOperator = caller.principal().isOperator();
         ApplyResult retryResult = state.losses.isEmpty() ? null : answerLossRetry(saga);

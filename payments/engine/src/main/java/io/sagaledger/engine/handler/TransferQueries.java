@@ -20,10 +20,12 @@ import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.ListRecalls;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the transfers that a caller may see. It changes no replicated state. */
@@ -80,7 +82,7 @@ final class TransferQueries {
                 : new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND);
     }
 
-    private static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {
+    static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {
         return new ApplyResult.Ready(
                 transfer != null && transfer.isVisibleTo(principal)
                         ? transfer.toResponse()
@@ -121,6 +123,19 @@ final class TransferQueries {
     }
 
     ApplyResult listHolds(Caller caller, ListHolds request) {
+        return listOpenSagas(caller, request, state.sagas::scanHolds);
+    }
+
+    ApplyResult listRecalls(Caller caller, ListRecalls request) {
+        return listOpenSagas(caller, request.query(), state.sagas::scanRecalls);
+    }
+
+    @FunctionalInterface
+    private interface SagaScanner {
+        int scanSlots(int firstSlot, PartyFilter filter, long maxCost, IntPredicate visitor);
+    }
+
+    private ApplyResult listOpenSagas(Caller caller, ListHolds request, SagaScanner scanner) {
         Settings settings = state.settings.getSettings();
         String name = request.participant();
         Response.Problem problem =
@@ -134,7 +149,7 @@ final class TransferQueries {
         var filter = new PartyFilter(request.account(), participantId, true);
         List<Response.Transfer> holds = new ArrayList<>();
         int[] remainingWeight = {request.limit()};
-        int slot = state.sagas.scanHolds(request.firstSlot(), filter, MAX_HOLD_SCAN_COST, match -> {
+        int slot = scanner.scanSlots(request.firstSlot(), filter, MAX_HOLD_SCAN_COST, match -> {
             if (remainingWeight[0] <= 0) {
                 return false;
             }

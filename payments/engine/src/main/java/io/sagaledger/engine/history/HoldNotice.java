@@ -4,15 +4,15 @@ import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.replica.machine.HistoryReader;
 import java.util.Set;
 
 /**
- * Marks the position in the history at which the hold {@code id} became held. It has no index entry, and stores only what the saga or its
+ * Marks the position in the history at which the hold or recall {@code id} became held. It has no index entry, and stores only what the saga or its
  * terminal record can have changed since.
  */
 record HoldNotice(TransferId id, int payerParticipantId, int payeeParticipantId, long fee) {
@@ -69,11 +69,13 @@ record HoldNotice(TransferId id, int payerParticipantId, int payeeParticipantId,
                 null,
                 hold.deadlineMillis(),
                 hold.reference(),
-                null,
+                hold.refundOf(),
                 hold.steps().stream()
-                        .filter(step -> !LATER_STEPS.contains(step.name()))
+                        .filter(step -> hold.kind() == TransferKind.RECALL
+                                ? step.name() == Step.Name.RECALL
+                                : !LATER_STEPS.contains(step.name()))
                         .toList(),
-                TransferAttributes.of(hold.metadata(), hold.attributes().voidable()),
+                hold.attributes().withDecisionReasonCode(null),
                 false,
                 SettlementWindow.NONE);
     }

@@ -300,11 +300,14 @@ public class TransferRecord {
         return StepStamps.NUMBER_MASK << (StepStamps.NUMBER_BITS * name.getCode());
     }
 
-    /** Returns the stamp of the recorded step with the lowest code. A reused credit can be older and recorded before it. */
+    /** Returns the stamp of the step {@code recall}, or else of the recorded step with the lowest code. A reused credit can be older and recorded before it. */
     public final Stamp getFirstStep() {
         long numbers = TransferRow.STAMP_NUMBERS.get(values);
         if (numbers == 0) {
             throw new IllegalStateException("transfer id=%s has no step".formatted(getId().toApiString()));
+        }
+        if (hasStep(Step.Name.RECALL)) {
+            return getStamp(getStampNumber(Step.Name.RECALL) - 1);
         }
         int code = Long.numberOfTrailingZeros(numbers) / StepStamps.NUMBER_BITS;
         return getStamp(getStampNumber(Step.Name.CODES.get(code)) - 1);
@@ -340,11 +343,12 @@ public class TransferRecord {
         // Only the retry of a missing debit completes a hold without an accept, and it holds just the captured amount.
         boolean heldCapturedAmount =
                 getKind() == TransferKind.HOLD && getState() == TransferState.COMPLETED && !hasStep(Step.Name.ACCEPT);
+        long amount = heldCapturedAmount ? getCapturedAmount() : getAmount();
         return new TransferTerms(
                 getId(),
                 getPayer(),
                 getPayee(),
-                heldCapturedAmount ? getCapturedAmount() : getAmount(),
+                getKind() == TransferKind.RECALL ? TransferTerms.FREE_OF_FEES : amount,
                 getCapturedAmount(),
                 getState().isTerminal(),
                 getDetails().reference());
@@ -352,13 +356,21 @@ public class TransferRecord {
 
     /** Returns whether this transfer was created with exactly {@code key} in the scope of {@code account}. */
     public final boolean hasKey(long account, PackedKey key) {
-        if (account != (getPayer() == 0 ? getPayee() : getPayer())) {
+        if (account != (getPayer() == 0 ? getPayee() : getPayer()) || getKind() == TransferKind.RECALL) {
             return false;
         }
         SagaDetails decoded = getDetails();
         // Every leg shows the key of its group, but only the first one is found by it.
         GroupMembership group = decoded.attributes().group();
         return decoded.key().equals(key) && (group == null || group.legIndex() == 0);
+    }
+
+    public final boolean isRecallOf(TransferId original) {
+        return getKind() == TransferKind.RECALL && original.equals(getDetails().refundOf());
+    }
+
+    public final int getRequesterId() {
+        return getKind().selectRequesterId(getPayerParticipantId(), getPayeeParticipantId());
     }
 
     public final boolean isVisibleTo(Principal principal) {

@@ -4,6 +4,7 @@ import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.CheckRecallStep;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
@@ -12,17 +13,23 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.RecalledPayment;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ReturnRequest;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the new payments that may repeat a transfer whose debit was lost. */
@@ -42,25 +49,44 @@ public final class LostDebits {
      * same account can be its refund, which the total lacks until that is retried.
      */
     public static Response.@Nullable Problem checkRefund(CreateRefund refund, long keyHash, LossTable losses) {
-        List<Losses.Transfer> candidates = losses.streamMissingDebits(refund.payee())
+        return checkTotal(
+                refund.original(),
+                new RecalledPayment(refund.originalCapturedAmount(), refund.originalFinishedAtMillis()),
+                losses.streamMissingDebits(refund.payee()),
+                credit -> credit.id().keyHash() == keyHash && credit.amount() == refund.amount());
+    }
+
+    /** Like {@link #checkRefund}, for the accept of a {@code recall} that has no surviving credit. */
+    public static Response.@Nullable Problem checkAccept(Saga recall, LossTable losses) {
+        return checkTotal(
+                recall.getOriginalId(),
+                CheckRecallStep.getOriginal(recall),
+                losses.streamMissingDebits(recall.getPayee()),
+                _ -> false);
+    }
+
+    private static Response.@Nullable Problem checkTotal(
+            TransferId originalId,
+            RecalledPayment original,
+            Stream<Loss> missingDebits,
+            Predicate<Losses.Transfer> isRetried) {
+        List<Losses.Transfer> candidates = missingDebits
                 .filter(loss -> UNCOUNTED_STATES.contains(loss.state()))
                 .map(Loss::transfer)
-                .filter(credit -> credit.amount() <= refund.originalCapturedAmount()
-                        && credit.timeMillis() >= refund.originalFinishedAtMillis())
+                .filter(credit -> credit.amount() <= original.capturedAmount()
+                        && credit.timeMillis() >= original.finishedAtMillis())
                 .toList();
-        boolean retriesCandidate = candidates.stream()
-                .anyMatch(credit -> credit.id().keyHash() == keyHash && credit.amount() == refund.amount());
-        if (candidates.isEmpty() || retriesCandidate) {
+        if (candidates.isEmpty() || candidates.stream().anyMatch(isRetried)) {
             return null;
         }
         return new Response.Problem(
                 ErrorCode.INVALID_STATE,
                 "transfer id=%s may have a refund that lost its debit in a forced recovery. Retry the earlier refunds with their keys first, or send a transfer instead"
-                        .formatted(refund.original().toApiString()));
+                        .formatted(originalId.toApiString()));
     }
 
     /**
-     * Completes a new {@code saga} whose credit has survived, without the approvals and the accept that it has had. A refusal has no effect,
+     * Completes a new {@code saga}, or a recall that awaits its accept, whose credit has survived, without the approvals and the accept that it has had. A refusal has no effect,
      * because a stored one would keep the key from ever debiting the payer. Returns null for any other saga.
      */
     public static @Nullable ApplyResult completeOpenRetry(Saga saga, MachineState state, SagaEngine engine) {
@@ -69,12 +95,28 @@ public final class LostDebits {
             return null;
         }
         long creditedAmount = loss.transfer().amount();
-        if (creditedAmount < saga.getAmount()) {
+        if (saga.getKind() == TransferKind.RECALL) {
+            skipAccept(saga, creditedAmount, state);
+        } else if (creditedAmount < saga.getAmount()) {
             saga.unheldAmount = saga.getAmount() - creditedAmount;
             saga.setFee(Money.calculateFee(saga.getFeeSchedule(), creditedAmount));
         }
         Reason refusal = engine.startAtStep(saga, Step.Name.CREDIT);
         return new ApplyResult.Ready(refusal == null ? saga.toResponse() : createRefusal(loss, refusal));
+    }
+
+    /** The credit proves that a recall of this payment was accepted, whichever key it had. */
+    private static void skipAccept(Saga recall, long creditedAmount, MachineState state) {
+        recordRecallStep(recall, state);
+        recall.setStep(Step.Name.ACCEPT, state.context.getStamp());
+        recall.setCapturedAmount(creditedAmount);
+        recall.setStepIndex(recall.getDefinition().getStepIndex(Step.Name.CHECK));
+    }
+
+    private static void recordRecallStep(Saga recall, MachineState state) {
+        if (!recall.hasStep(Step.Name.RECALL)) {
+            recall.setStep(Step.Name.RECALL, state.context.getStamp());
+        }
     }
 
     /** Returns the refusal of {@link #completeOpenRetry} or of a booking in progress, or null, without an effect. {@code saga} must not be a hold. */
@@ -156,9 +198,12 @@ public final class LostDebits {
             return new ApplyResult.Ready(
                     RefundOriginals.createMissingCreditProblem(loss.transfer().id()));
         }
+        if (saga.getKind() == TransferKind.RECALL) {
+            recordRecallStep(saga, state);
+        }
         SurvivingCredits.reuseCredit(saga, loss, state.losses, state.context);
-        if (saga.request instanceof CreateRefund refund) {
-            state.refunds.recordRefund(refund, refund.amount());
+        if (saga.request instanceof ReturnRequest refund) {
+            state.refunds.recordRefund(refund, saga.getCapturedAmount());
         }
         saga.setFee(0);
         saga.setState(TransferState.COMPLETED);

@@ -9,6 +9,7 @@ import io.sagaledger.engine.history.MissingLegWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SurvivingCredits;
 import io.sagaledger.engine.table.CreditWatermarks;
@@ -22,6 +23,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -428,7 +430,13 @@ public final class PaymentReconciler implements ChannelReconciler {
     private void completeCreditedSagas(int peerShard) {
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.OPEN)) {
             Saga saga = state.sagas.findByKeyHash(loss.transfer().id().keyHash());
-            if (saga != null && SurvivingCredits.matchesSaga(loss, saga, context)) {
+            if (saga == null || !SurvivingCredits.matchesSaga(loss, saga, context)) {
+                continue;
+            }
+            if (saga.getKind() == TransferKind.RECALL && saga.isWaitingFor(StepKind.AWAIT_DECISION)) {
+                // It holds nothing. If its payer cannot pay, it stays open, and an accept tries again.
+                var _ = LostDebits.completeOpenRetry(saga, state, engine);
+            } else {
                 engine.skipToStep(saga, Step.Name.CREDIT);
             }
         }

@@ -78,7 +78,7 @@ public record ApprovalBatch(Settings.Participant participant, ApprovalRole role,
                         ? new EndpointBatch.Outcome(
                                 true,
                                 new RecordNoticeDelivered(
-                                        task.id().shard(), task.id().sequence(), task.role(), epoch))
+                                        task.id().shard(), task.getNoticeNumber(), task.role(), epoch))
                         : mapAnswer(task, epoch, answers.apply(requestCount++));
             }
         });

@@ -24,11 +24,9 @@ public interface ApprovalSender extends EndpointSender {
         var task = (ApprovalTask) calls.getCall(0);
         Settings.Participant participant =
                 ((Settings) calls.getSettings()).participantsById().get(task.participantId());
-        if (participant != null
-                && (participant.approvesRole(task.role())
-                        || (task.role() == ApprovalRole.PAYER
-                                && participant.delivery().iso20022()))) {
-            sendApprovals(new ApprovalBatch(participant, task.role(), calls), nowNanos);
+        ApprovalRole role = participant == null ? null : task.findEndpointRole(participant);
+        if (participant != null && role != null) {
+            sendApprovals(new ApprovalBatch(participant, role, calls), nowNanos);
         } else {
             // The endpoint was removed, or lost in a forced recovery. Nobody is left to notify, and undecided sagas
             // wait for a verdict or their deadline.

@@ -82,7 +82,7 @@ enum SettlementDisclosure implements DisclosureRules {
     public void addImpliedMessages(EndpointCall call, ImpliedMessages credits) {
         var task = (ApprovalTask) call;
         switch (task.type()) {
-            case REQUEST, CANCEL_NOTICE -> {}
+            case REQUEST, CANCEL_NOTICE, RECALL_REQUESTED, RECALL_COMPENSATED -> {}
             default -> credits.addOperation(task.payer(), task.id().sequence());
         }
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
@@ -173,6 +174,15 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         TransferRow.EXEMPT_FROM_SUSPENSION.set(values, 1);
     }
 
+    /** Returns the transfer that this refund or recall returns. */
+    public TransferId getOriginalId() {
+        TransferId original = getDetails().refundOf();
+        if (original == null) {
+            throw new MalformedDataException("the saga with id=%s has no original".formatted(getId().toApiString()));
+        }
+        return original;
+    }
+
     /** Returns the id of the cap that the payer's participant may have. */
     public long getCapId() {
         return NetDebitCap.toId(getPayerParticipantId(), getCurrencyNumber());
@@ -186,8 +196,13 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         return getDefinition().isBeforePivot(getStepIndex());
     }
 
+    /** Returns the amount that the saga may pay, which for a recall is what its payer's participant has accepted. */
+    public long getPayableAmount() {
+        return getKind() == TransferKind.RECALL ? getCapturedAmount() : getAmount();
+    }
+
     public long getHeldAmountWithoutFee() {
-        return getAmount() - unheldAmount;
+        return getPayableAmount() - unheldAmount;
     }
 
     public long getHeldAmount() {
@@ -205,6 +220,7 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
             return false;
         }
         boolean creditsUnasked = getKind() != TransferKind.HOLD
+                && getKind() != TransferKind.RECALL
                 && getCurrentStep().name() == Step.Name.CREDIT
                 && !isApprovalRequested(ApprovalRole.PAYEE);
         return creditsUnasked

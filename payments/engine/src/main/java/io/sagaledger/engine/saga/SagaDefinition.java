@@ -22,8 +22,7 @@ public final class SagaDefinition implements Coded {
     private final int pivotIndex;
     private final boolean leg;
 
-    /** The actions of the steps that call an endpoint. */
-    final EndpointAction[] endpointActions;
+    final CompletionAction[] completionActions;
 
     /**
      * Creates a definition with a positive {@code code}.
@@ -37,10 +36,10 @@ public final class SagaDefinition implements Coded {
         this.steps = steps.clone();
         pivotIndex = getStepIndex(pivot);
         leg = Arrays.stream(steps).anyMatch(step -> step.name() == Step.Name.COMMIT);
-        endpointActions = Arrays.stream(steps)
+        completionActions = Arrays.stream(steps)
                 .map(StepDefinition::action)
-                .filter(EndpointAction.class::isInstance)
-                .toArray(EndpointAction[]::new);
+                .filter(CompletionAction.class::isInstance)
+                .toArray(CompletionAction[]::new);
         if (steps[0].kind() != StepKind.LOCAL
                 || Arrays.stream(steps)
                         .skip(pivotIndex + 1L)

@@ -14,7 +14,6 @@ import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
@@ -73,7 +72,7 @@ public final class SagaEngine {
             }
             saga.setStepIndex(saga.getStepIndex() + 1);
             if (saga.getStepIndex() == saga.getDefinition().getStepCount()) {
-                for (EndpointAction action : saga.getDefinition().endpointActions) {
+                for (CompletionAction action : saga.getDefinition().completionActions) {
                     action.onSagaCompleted(saga, stepContext);
                 }
                 finishSaga(saga, TransferState.COMPLETED);
@@ -140,7 +139,7 @@ public final class SagaEngine {
 
     private StepReply executeRequest(
             SagaDefinition definition, RemoteAction action, int sourceShard, StepRequest request) {
-        if (definition.getKind() == TransferKind.REFUND) {
+        if (definition.getKind().returnsOriginal()) {
             sagas.getRefundFilter().recordRefund(request.getPayee(), sagas.getLastSequence());
         }
         return action.executeRequest(sourceShard, request, stepContext);

@@ -33,8 +33,9 @@ record SagaExposures(CapAllowances allowances) {
         int payerId = saga.getPayerParticipantId();
         int payeeId = saga.getPayeeParticipantId();
         TransferState state = saga.getState();
-        long reservedAmount =
-                !state.isTerminal() && isReserving(payerId, payeeId, saga.getCurrentStep()) ? saga.getAmount() : 0;
+        long reservedAmount = !state.isTerminal() && isReserving(payerId, payeeId, saga.getCurrentStep())
+                ? saga.getPayableAmount()
+                : 0;
         if (reservedAmount != previousAmount) {
             allowances.addReservedAmount(saga.getCapId(), reservedAmount - previousAmount);
         }
@@ -55,7 +56,7 @@ record SagaExposures(CapAllowances allowances) {
 
     private static long getReservedAmount(Row row, StepDefinition step) {
         return isReserving(SagaRow.getPayerParticipantId(row), SagaRow.getPayeeParticipantId(row), step)
-                ? TransferRow.AMOUNT.get(row)
+                ? SagaRow.getPayableAmount(row)
                 : 0;
     }
 

@@ -3,6 +3,7 @@ package io.sagaledger.engine.saga;
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 
 /** Reads a {@link TransferRow} in the table of sagas without copying it. */
@@ -37,6 +38,13 @@ final class SagaRow {
 
     /** Returns what the saga holds of its payer's money. */
     static long getHeldAmount(Row row) {
-        return TransferRow.PAYER.get(row) == 0 ? 0 : TransferRow.AMOUNT.get(row) + TransferRow.FEE.get(row);
+        return TransferRow.PAYER.get(row) == 0 ? 0 : getPayableAmount(row) + TransferRow.FEE.get(row);
+    }
+
+    /** See {@link Saga#getPayableAmount}. */
+    static long getPayableAmount(Row row) {
+        return TransferRow.KIND.get(row) == TransferKind.RECALL.getCode()
+                ? TransferRow.CAPTURED_AMOUNT.get(row)
+                : TransferRow.AMOUNT.get(row);
     }
 }

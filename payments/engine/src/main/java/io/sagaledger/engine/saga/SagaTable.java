@@ -64,6 +64,8 @@ public final class SagaTable {
 
     private final ActiveSagaList activeSagas = new ActiveSagaList(rows);
     private final PartyIndex holds = new PartyIndex(rows);
+    private final PartyIndex recalls = new PartyIndex(rows);
+    private long recallCount;
 
     /** The other sagas, while they are approving. A plain transfer is in neither index. */
     private final PartyIndex approvals = new PartyIndex(rows);
@@ -141,9 +143,26 @@ public final class SagaTable {
         return holds.scanSlots(firstSlot, filter, maxCost, visitor);
     }
 
+    /** Like {@link #scanHolds}. */
+    public int scanRecalls(int firstSlot, PartyFilter filter, long maxCost, IntPredicate visitor) {
+        return recalls.scanSlots(firstSlot, filter, maxCost, visitor);
+    }
+
+    /** Returns the open recall of the original with {@code counterKey}; see {@link RefundCounters#getKey}. */
+    public @Nullable Saga findOpenRecall(long counterKey) {
+        if (recallCount == 0) {
+            return null;
+        }
+        int slot = keyIndex.findSlot(refunds.hashRecallKey(counterKey), candidate -> {
+            Saga saga = loadSaga(candidate);
+            return saga.getKind() == TransferKind.RECALL && refunds.getKey(saga.getOriginalId()) == counterKey;
+        });
+        return slot == SlotTable.NO_SLOT ? null : loadSaga(slot);
+    }
+
     /** Visits the approving sagas of {@code payer}. {@code action} may end its saga. */
     public void forEachApprovingSaga(long payer, Consumer<Saga> action) {
-        for (PartyIndex index : List.of(approvals, holds)) {
+        for (PartyIndex index : List.of(approvals, holds, recalls)) {
             index.scanSlots(1, new PartyFilter(payer, PartyFilter.ANY, false), Long.MAX_VALUE, slot -> {
                 if (SagaRow.getState(rows.get(slot)) == TransferState.APPROVING) {
                     action.accept(loadSaga(slot));
@@ -156,6 +175,9 @@ public final class SagaTable {
     private @Nullable PartyIndex findPartyIndex(TransferKind kind, TransferState state) {
         if (kind == TransferKind.HOLD) {
             return state.isTerminal() ? null : holds;
+        }
+        if (kind == TransferKind.RECALL) {
+            return state.isTerminal() ? null : recalls;
         }
         return state == TransferState.APPROVING ? approvals : null;
     }
@@ -369,6 +391,7 @@ public final class SagaTable {
                 getInFlightCount(),
                 getCount(TransferState.APPROVING),
                 getCount(TransferState.HELD),
+                recallCount,
                 activeSagas.getInheritedCount(),
                 getCount(TransferState.COMPLETED),
                 getCount(TransferState.COMPENSATED),
@@ -493,10 +516,9 @@ public final class SagaTable {
 
     private void countUsage(Saga saga, int sign) {
         usage.countSaga(saga, sign);
-        TransferId original =
-                saga.getKind() == TransferKind.REFUND ? saga.getDetails().refundOf() : null;
-        if (original != null) {
-            refunds.countInFlight(original, sign * saga.getAmount());
+        if (saga.getKind().returnsOriginal()) {
+            refunds.countInFlight(saga.getOriginalId(), sign * saga.getPayableAmount());
+            recallCount += saga.getKind() == TransferKind.RECALL ? sign : 0;
         }
     }
 
@@ -512,6 +534,9 @@ public final class SagaTable {
     private void updateRow(Saga saga) {
         Row row = rows.get(saga.slot);
         exposures.updateSaga(row, getStep(row), saga);
+        if (saga.getKind() == TransferKind.RECALL) {
+            refunds.countInFlight(saga.getOriginalId(), saga.getPayableAmount() - SagaRow.getPayableAmount(row));
+        }
         if (saga.storedDetailBytes != saga.getDetailBytes()) {
             replaceDetails(saga, row);
         }

@@ -3,7 +3,7 @@ package io.sagaledger.engine.saga;
 import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.table.BlobTable;
 
-/** What the sagas in a {@link SagaTable} use, by the participant of their payers. */
+/** What the sagas in a {@link SagaTable} use, by the participants that requested them. */
 public final class SagaUsage {
     private final UsageCounter sagaCounts = new UsageCounter();
     private final UsageCounter legCounts = new UsageCounter();
@@ -33,15 +33,15 @@ public final class SagaUsage {
     }
 
     void countSaga(Saga saga, int sign) {
-        sagaCounts.add(saga.getPayerParticipantId(), sign);
+        sagaCounts.add(saga.getRequesterId(), sign);
         if (saga.getDefinition().isLeg()) {
-            legCounts.add(saga.getPayerParticipantId(), sign);
+            legCounts.add(saga.getRequesterId(), sign);
         }
         addDetailBytes(saga, sign * BlobTable.getStoredBytes(saga.getDetailBytes()));
     }
 
     void addDetailBytes(Saga saga, long byteCount) {
-        detailBytes.add(saga.getPayerParticipantId(), byteCount);
+        detailBytes.add(saga.getRequesterId(), byteCount);
         allocatedDetailBytes = Math.max(allocatedDetailBytes, detailBytes.getTotal());
     }
 }

@@ -115,7 +115,7 @@ public final class MachineState {
         context = new MachineContext(config, effects, keyHasher);
         defaultRetention = config.defaultRetention();
         pageCopier = config.pageCopier();
-        refunds = new RefundCounters(context, ledger);
+        refunds = new RefundCounters(context, ledger, this::hasOpenRecall);
         awaitedPeers = new AwaitedPeers(context);
         caps = new NetDebitCaps(context, config.scratchSpace(), () -> !awaitedPeers.isEmpty());
         sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds, caps.allowances);
@@ -139,6 +139,10 @@ public final class MachineState {
         windowRegistry = new WindowRegistry(context);
         watermarks = new CreditWatermarks(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
+    }
+
+    private boolean hasOpenRecall(long counterKey) {
+        return sagas.findOpenRecall(counterKey) != null;
     }
 
     /** Returns whether no group and no credit in transit can still break the settings that this shard has applied. */

@@ -9,7 +9,7 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 
-/** Puts the hold in the event stream, and waits until it is accepted, rejected or voided. */
+/** Puts the hold or recall in the event stream, and waits until it is accepted, rejected or voided. */
 public final class AcceptStep {
     public static final StepDefinition STEP = new StepDefinition(
             Step.Name.ACCEPT, StepKind.AWAIT_DECISION, TransferState.HELD, AcceptStep::announceHold, Compensation.NONE);

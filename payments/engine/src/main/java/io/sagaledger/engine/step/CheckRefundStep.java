@@ -9,7 +9,6 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import java.util.Objects;
 
@@ -25,22 +24,32 @@ public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepActi
     public StepResult executeStep(Saga saga, StepContext context) {
         CreateRefund request = (CreateRefund) Objects.requireNonNull(saga.request);
         RefundCounters refunds = context.refunds();
-        Reason refusal = refunds.exceedsCapturedAmount(request)
+        Reason refusal = request.amount() > refunds.getRefundableAmount(request)
                 ? Reason.REFUND_EXCEEDS_CAPTURED
                 : CheckPayerStep.findRefusal(saga, context, operatorIgnoresFreeze && saga.startedByOperator);
-        if (saga.startedByOperator && context.machine().getRules().recordsRefundExemptions()) {
-            saga.markExemptFromSuspension();
-            if (context.getAccount(saga.getPayer()).isLockedByOperator()) {
-                saga.markExemptFromFreeze();
-            }
+        if (context.machine().getRules().recordsRefundExemptions()) {
+            markOperatorExemptions(saga, context);
         }
         refunds.recordRefund(request, refusal == null ? request.amount() : 0);
         return StepResult.ofCheck(refusal);
     }
 
+    /** Lets a refund or accept of the operator continue under the restrictions that it has ignored. */
+    static void markOperatorExemptions(Saga saga, StepContext context) {
+        if (saga.startedByOperator) {
+            saga.markExemptFromSuspension();
+            if (context.getAccount(saga.getPayer()).isLockedByOperator()) {
+                saga.markExemptFromFreeze();
+            }
+        }
+    }
+
     @Override
     public void compensateStep(Saga saga, StepContext context) {
-        TransferId original = Objects.requireNonNull(saga.getDetails().refundOf());
-        context.refunds().restoreAmount(original, saga.getAmount());
+        restoreAmount(saga, context);
+    }
+
+    static void restoreAmount(Saga saga, StepContext context) {
+        context.refunds().restoreAmount(saga.getOriginalId(), saga.getPayableAmount());
     }
 }

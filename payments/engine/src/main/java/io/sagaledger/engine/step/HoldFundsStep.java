@@ -30,7 +30,7 @@ public final class HoldFundsStep {
     }
 
     private static void releaseAll(Saga saga, StepContext context) {
-        releaseFunds(saga, context, saga.getAmount(), saga.getFee());
+        releaseFunds(saga, context, saga.getPayableAmount(), saga.getFee());
         saga.setStep(Step.Name.RELEASE, context.getStamp());
     }
 

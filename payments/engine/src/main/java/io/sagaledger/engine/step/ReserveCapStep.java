@@ -77,10 +77,10 @@ public final class ReserveCapStep implements StepAction {
         if (!allowances.isCapped(capId)) {
             return StepResult.Progress.SKIPPED;
         }
-        if (allowances.canReserve(capId, saga.getAmount())) {
+        if (allowances.canReserve(capId, saga.getPayableAmount())) {
             return StepResult.Progress.DONE;
         }
-        allowances.addClaim(capId, saga.getId(), saga.getAmount());
+        allowances.addClaim(capId, saga.getId(), saga.getPayableAmount());
         return StepResult.Progress.WAITING;
     }
 }

@@ -69,6 +69,20 @@ public final class SagaDefinitions {
             CreditStep.createConditionalStep(PAYEE_APPROVED_REFUND),
             SettleStep.STEP);
 
+    /** It always has {@code reserve_cap}, because a cap can be set while it waits. The request and the accept stand for both approvals. */
+    public static final SagaDefinition RECALL = new SagaDefinition(
+            20,
+            TransferKind.RECALL,
+            false,
+            Step.Name.CREDIT,
+            RecallStep.STEP,
+            AcceptStep.STEP,
+            CheckRecallStep.STEP,
+            HoldFundsStep.STEP,
+            ReserveCapStep.STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
     public static final SagaDefinition FEE_SWEEP = new SagaDefinition(
             4,
             TransferKind.FEE_SWEEP,
@@ -97,6 +111,7 @@ public final class SagaDefinitions {
             TRANSFER,
             HOLD,
             REFUND,
+            RECALL,
             FEE_SWEEP,
             FIRST_LEG,
             LEG,

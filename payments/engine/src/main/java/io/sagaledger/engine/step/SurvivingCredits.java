@@ -24,9 +24,9 @@ public final class SurvivingCredits {
         return transfer.debitMissing()
                 && transfer.payee() == saga.getPayee()
                 && transfer.currency().equals(saga.getCurrency())
-                && (saga.getKind() == TransferKind.HOLD
+                && (saga.getKind() == TransferKind.HOLD || saga.getPayableAmount() == 0
                         ? transfer.amount() <= saga.getAmount()
-                        : transfer.amount() == saga.getAmount())
+                        : transfer.amount() == saga.getPayableAmount())
                 && (context.getRules().repairsLosses()
                         || transfer.id().equals(saga.getId())
                         || context.getTimeMillis() - transfer.timeMillis() < LEVEL_2_MAX_RETRY_AGE_MILLIS);
@@ -44,6 +44,7 @@ public final class SurvivingCredits {
         // second credit.
         if (loss.transfer().id().equals(saga.getId())
                 && saga.getKind() != TransferKind.HOLD
+                && saga.getKind() != TransferKind.RECALL
                 && !saga.isApprovalRequested(ApprovalRole.PAYEE)
                 && context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, saga.getPayeeParticipantId())) {
             context.notices().sendNotice(ApprovalRole.PAYEE, saga);

@@ -5,6 +5,7 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.replica.machine.EndpointCall;
@@ -35,13 +36,20 @@ public record ApprovalTask(
     private static final int GROUP_FIELDS_BYTES = 64;
     private static final int ISO_FIELDS_BYTES = 192;
 
+    /** Recall notices have their own queues, because they can go to the other role's endpoint. */
+    private static final int RECALL_ENDPOINT_OFFSET = ApprovalRole.values().length;
+
     public enum Type {
         /** Asks for a verdict. */
         REQUEST,
         /** Reports that the saga was compensated. */
         CANCEL_NOTICE,
         /** Reports that the saga has completed. */
-        CREDIT_NOTICE
+        CREDIT_NOTICE,
+        /** These three are notices for both sides of a recall. */
+        RECALL_REQUESTED,
+        RECALL_COMPLETED,
+        RECALL_COMPENSATED
     }
 
     /**
@@ -87,6 +95,25 @@ public record ApprovalTask(
         return type != Type.REQUEST;
     }
 
+    public boolean isRecallNotice() {
+        return description != null && description.kind() == TransferKind.RECALL;
+    }
+
+    /** Identifies a notice among those for {@code role}. It is the saga's sequence, unless the saga has a further notice. */
+    public long getNoticeNumber() {
+        return id.sequence() | (type == Type.RECALL_REQUESTED ? OutcomeNotices.RECALL_REQUEST_FLAG : 0);
+    }
+
+    /** Returns the role whose endpoint or streams get this call, or null if {@code participant} has none for it. */
+    public @Nullable ApprovalRole findEndpointRole(Settings.Participant participant) {
+        if (isRecallNotice()) {
+            return participant.findRecallEndpoint(role);
+        }
+        boolean readsOwnOutcomes =
+                role == ApprovalRole.PAYER && participant.delivery().iso20022();
+        return participant.approvesRole(role) || readsOwnOutcomes ? role : null;
+    }
+
     @Override
     public int estimateBytes() {
         if (description == null) {
@@ -112,6 +139,6 @@ public record ApprovalTask(
 
     @Override
     public int getEndpointIndex() {
-        return role.getCode();
+        return role.getCode() + (isRecallNotice() ? RECALL_ENDPOINT_OFFSET : 0);
     }
 }

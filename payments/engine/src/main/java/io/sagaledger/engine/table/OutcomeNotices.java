@@ -45,9 +45,12 @@ public final class OutcomeNotices {
     private static final int MIN_COMPACTION_BYTES = 16 << 10;
     private static final int COMPACTION_DIVISOR = 4;
 
+    /** Above every sequence. It separates the notice that a recall was opened from that of its outcome. */
+    static final long RECALL_REQUEST_FLAG = 1L << 61;
+
     private static final RowLayout LAYOUT = new RowLayout();
 
-    /** The saga's sequence, negated for {@link ApprovalRole#PAYEE}. */
+    /** {@link ApprovalTask#getNoticeNumber}, negated for {@link ApprovalRole#PAYEE}. */
     private static final int KEY = LAYOUT.addColumn();
 
     private static final int KEY_HASH = LAYOUT.addColumn();
@@ -86,6 +89,9 @@ public final class OutcomeNotices {
 
     private final NoticeUsage usage = new NoticeUsage();
 
+    /** By requester. These count against no endpoint, so that another participant's recalls cannot stop its payments. */
+    private final UsageCounter recallBytes = new UsageCounter();
+
     public OutcomeNotices(MachineContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
@@ -94,7 +100,20 @@ public final class OutcomeNotices {
     /** Adds a notice for {@code role} and has the owner deliver it. {@code transfer} has a reason unless it has completed. */
     public void sendNotice(ApprovalRole role, TransferRecord transfer) {
         transfer.removePaymentDetails();
-        long key = toKey(role, transfer.getSequence());
+        addNotice(role, transfer, transfer.getSequence(), transfer.getAmount());
+    }
+
+    /** Like {@link #sendNotice}, for a recall that has been {@code opened} or has ended. A completed one reports its captured amount. */
+    public void sendRecallNotice(ApprovalRole side, TransferRecord recall, boolean opened) {
+        addNotice(
+                side,
+                recall,
+                recall.getSequence() | (opened ? RECALL_REQUEST_FLAG : 0),
+                opened || recall.getReason() != null ? recall.getAmount() : recall.getCapturedAmount());
+    }
+
+    private void addNotice(ApprovalRole role, TransferRecord transfer, long number, long amount) {
+        long key = toKey(role, number);
         Row row = notices.findOrInsert(key);
         row.set(KEY_HASH, transfer.getKeyHash());
         PARTICIPANT.set(row, transfer.getParticipantId(role));
@@ -108,7 +127,7 @@ public final class OutcomeNotices {
         }
         row.set(PAYER, transfer.getPayer());
         row.set(PAYEE, transfer.getPayee());
-        row.set(AMOUNT, transfer.getAmount());
+        row.set(AMOUNT, amount);
         row.set(DEADLINE, transfer.getDeadlineMillis());
         if (context.getRules().describesNotices()) {
             storeDescription(row, transfer);
@@ -178,16 +197,21 @@ public final class OutcomeNotices {
                 + usage.getPairDetailBytes(payerParticipantId, payeeParticipantId);
     }
 
+    /** Returns the heap that the notices of the recalls of {@code requesterId} take. */
+    public long getRecallBytes(int requesterId) {
+        return recallBytes.get(requesterId);
+    }
+
     public long getTotalBytes() {
-        return usage.getTotalCount() * ROW_BYTES + usage.getTotalDetailBytes();
+        return usage.getTotalCount() * ROW_BYTES + usage.getTotalDetailBytes() + recallBytes.getTotal();
     }
 
-    public boolean containsNotice(ApprovalRole role, long sequence) {
-        return notices.findRow(toKey(role, sequence)) != null;
+    public boolean containsNotice(ApprovalRole role, long number) {
+        return notices.findRow(toKey(role, number)) != null;
     }
 
-    public void removeNotice(ApprovalRole role, long sequence) {
-        long key = toKey(role, sequence);
+    public void removeNotice(ApprovalRole role, long number) {
+        long key = toKey(role, number);
         Row row = notices.findRow(key);
         if (row == null) {
             return;
@@ -231,7 +255,15 @@ public final class OutcomeNotices {
         long storedBytes = getDetailsHandle(row) == SlotTable.NO_SLOT
                 ? 0
                 : BlobTable.getStoredBytes(details.getLength(getDetailsHandle(row)));
-        usage.countNotice(getRole(row), getPayerParticipantId(row), getPayeeParticipantId(row), storedBytes, sign);
+        if (isRecall(row)) {
+            recallBytes.add(getPayeeParticipantId(row), sign * (ROW_BYTES + storedBytes));
+        } else {
+            usage.countNotice(getRole(row), getPayerParticipantId(row), getPayeeParticipantId(row), storedBytes, sign);
+        }
+    }
+
+    private static boolean isRecall(Row row) {
+        return KIND.get(row) == TransferKind.RECALL.getCode();
     }
 
     /** Returns the notices in the order in which their sagas began. */
@@ -239,25 +271,35 @@ public final class OutcomeNotices {
         List<ApprovalTask> tasks = new ArrayList<>(notices.size());
         notices.forEachRow(row -> tasks.add(createTask(row)));
         tasks.sort(Comparator.<ApprovalTask>comparingLong(task -> task.id().sequence())
-                .thenComparing(ApprovalTask::role));
+                .thenComparing(ApprovalTask::role)
+                .thenComparing(ApprovalTask::type));
         return tasks;
     }
 
     private ApprovalTask createTask(Row row) {
         ApprovalTask.Description description = DESCRIBED.get(row) == 0 ? null : readDescription(row);
         return new ApprovalTask(
-                description != null && description.reason() == null
-                        ? ApprovalTask.Type.CREDIT_NOTICE
-                        : ApprovalTask.Type.CANCEL_NOTICE,
+                selectType(row),
                 getRole(row),
                 getPayerParticipantId(row),
                 getPayeeParticipantId(row),
-                new TransferId(context.getShard(), Math.abs(row.get(KEY)), row.get(KEY_HASH)),
+                new TransferId(context.getShard(), Math.abs(row.get(KEY)) & ~RECALL_REQUEST_FLAG, row.get(KEY_HASH)),
                 row.get(PAYER),
                 row.get(PAYEE),
                 row.get(AMOUNT),
                 row.get(DEADLINE),
                 description);
+    }
+
+    private static ApprovalTask.Type selectType(Row row) {
+        boolean completed = DESCRIBED.get(row) != 0 && REASON.get(row) == 0;
+        if (!isRecall(row)) {
+            return completed ? ApprovalTask.Type.CREDIT_NOTICE : ApprovalTask.Type.CANCEL_NOTICE;
+        }
+        if ((Math.abs(row.get(KEY)) & RECALL_REQUEST_FLAG) != 0) {
+            return ApprovalTask.Type.RECALL_REQUESTED;
+        }
+        return completed ? ApprovalTask.Type.RECALL_COMPLETED : ApprovalTask.Type.RECALL_COMPENSATED;
     }
 
     private ApprovalTask.Description readDescription(Row row) {
@@ -284,8 +326,8 @@ public final class OutcomeNotices {
         return row.get(KEY) > 0 ? ApprovalRole.PAYER : ApprovalRole.PAYEE;
     }
 
-    private static long toKey(ApprovalRole role, long sequence) {
-        return role == ApprovalRole.PAYER ? sequence : -sequence;
+    private static long toKey(ApprovalRole role, long number) {
+        return role == ApprovalRole.PAYER ? number : -number;
     }
 
     public SnapshotPart takeSnapshot() {

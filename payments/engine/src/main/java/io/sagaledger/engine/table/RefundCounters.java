@@ -16,7 +16,9 @@ import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.ReturnRequest;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,10 @@ public final class RefundCounters {
 
     private final MachineContext context;
     private final Ledger ledger;
+
+    /** By counter key. An open recall's accept reads no history, so the counter of its original stays in memory if there is one. */
+    private final LongPredicate hasOpenRecall;
+
     private final UsageCounter counts = new UsageCounter();
     private final RowMap counters = new RowMap(COLUMN_COUNT);
     private final SlotTable expiringKeys = new SlotTable(1);
@@ -67,7 +73,8 @@ public final class RefundCounters {
     /** The first version of the present generation. A refund with an older total can have an original whose credit is lost. */
     private long generationVersion;
 
-    public RefundCounters(MachineContext context, Ledger ledger) {
+    public RefundCounters(MachineContext context, Ledger ledger, LongPredicate hasOpenRecall) {
+        this.hasOpenRecall = hasOpenRecall;
         this.context = context;
         this.ledger = ledger;
     }
@@ -99,24 +106,41 @@ public final class RefundCounters {
     }
 
     /** Returns whether the total that {@code refund} brings, or the counter in memory, includes every earlier refund. */
-    public boolean isTotalKnown(CreateRefund refund) {
+    public boolean isTotalKnown(ReturnRequest refund) {
         long readVersion = refund.storedTotal().version();
         return readVersion >= evictedVersion
                 || (readVersion >= generationVersion && findTotal(refund.original()) != null);
     }
 
-    public boolean exceedsCapturedAmount(CreateRefund refund) {
-        RefundTotalRecord total = findTotal(refund.original());
-        return (total == null ? refund.storedTotal().amount() : total.amount()) + refund.amount()
-                > refund.originalCapturedAmount();
+    /** Returns the total of the refunds of {@code original}, which is {@code storedAmount} unless its counter is in memory. */
+    public long getTotal(TransferId original, long storedAmount) {
+        RefundTotalRecord total = findTotal(original);
+        return total == null ? storedAmount : total.amount();
+    }
+
+    /** Returns the part of the original of {@code request} that no refund has reserved. */
+    public long getRefundableAmount(ReturnRequest request) {
+        return request.originalCapturedAmount()
+                - getTotal(request.original(), request.storedTotal().amount());
     }
 
     /** Records a refund; {@code reservedAmount} is 0 for a declined one. */
-    public void recordRefund(CreateRefund refund, long reservedAmount) {
+    public void recordRefund(ReturnRequest refund, long reservedAmount) {
+        reserveAmount(
+                refund.original(),
+                refund.originalFinishedAtMillis(),
+                refund.account(),
+                refund.storedTotal().amount(),
+                reservedAmount);
+    }
+
+    /** Adds {@code reservedAmount} to the total of {@code original}, which is as in {@link #getTotal}. */
+    public void reserveAmount(
+            TransferId original, long originalFinishedAtMillis, long payer, long storedAmount, long reservedAmount) {
         if (context.isLevel1()) {
             dropClosedWindows();
         }
-        long key = getKey(refund.original());
+        long key = getKey(original);
         boolean inMemory = counters.findRow(key) != null;
         if (!inMemory) {
             int slot = expiringKeys.allocateSlot();
@@ -124,7 +148,7 @@ public final class RefundCounters {
             expiries.add(
                     slot,
                     context.isLevel1()
-                            ? refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS + LEVEL_1_RETRY_PERIOD_MILLIS
+                            ? originalFinishedAtMillis + REFUND_WINDOW_MILLIS + LEVEL_1_RETRY_PERIOD_MILLIS
                             : context.getTimeMillis() + IDLE_TIMEOUT_MILLIS);
         }
         Row counter = counters.findOrInsert(key);
@@ -132,9 +156,9 @@ public final class RefundCounters {
             // A forced recovery can reuse the original's sequence, so the payer can differ.
             countCounter(counter.get(PAYER), -1);
         }
-        countCounter(refund.account(), 1);
-        counter.set(PAYER, refund.account());
-        addAmount(counter, reservedAmount + (inMemory ? 0 : refund.storedTotal().amount()));
+        countCounter(payer, 1);
+        counter.set(PAYER, payer);
+        addAmount(counter, reservedAmount + (inMemory ? 0 : storedAmount));
     }
 
     public void restoreAmount(TransferId original, long amount) {
@@ -168,6 +192,7 @@ public final class RefundCounters {
             Row counter = Objects.requireNonNull(counters.findRow(key));
 
             if (inFlightAmounts.findRow(key) != null
+                    || hasOpenRecall.test(key)
                     || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
                 postponeEviction(slot);
             } else {
@@ -189,6 +214,11 @@ public final class RefundCounters {
 
     public long getKey(TransferId original) {
         return original.sequence() * context.getSharding().getGroupCount() + original.shard();
+    }
+
+    /** Returns the key hash of every recall of the original with {@code counterKey}, so that the key indexes find them by their original. */
+    public long hashRecallKey(long counterKey) {
+        return context.hashKey(-counterKey, "recall");
     }
 
     public SnapshotPart takeSnapshot() {

@@ -61,17 +61,21 @@ import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
+import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRecallTotal;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.ListRecalls;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
@@ -89,6 +93,10 @@ public final class Operations {
     public static final List<OperationSpec<?>> ALL = List.of(
             CreateTransfer.SPEC,
             CreateRefund.SPEC,
+            CreateRecall.SPEC,
+            FindRecall.SPEC,
+            GetRecallTotal.SPEC,
+            ListRecalls.SPEC,
             CreateTransferGroup.SPEC,
             GetTransferGroup.SPEC,
             AwaitGroupMovements.SPEC,

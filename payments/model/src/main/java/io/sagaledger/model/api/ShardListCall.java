@@ -3,6 +3,7 @@ package io.sagaledger.model.api;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -75,6 +76,8 @@ public final class ShardListCall<P extends Response, T> {
     /** The start of the first shard after {@code parts}, or 0. */
     private long followingCursor;
 
+    private Function<P, View> viewFactory = page -> page;
+
     public ShardListCall(
             RequestFields fields, RouteCall call, int maxPageSize, PageType<P, T> pageType, RequestFactory requests) {
         this.call = call;
@@ -97,6 +100,12 @@ public final class ShardListCall<P extends Response, T> {
     }
 
     public void buildPage() {
+        buildPage(page -> page);
+    }
+
+    /** Ends the call with the view that {@code newViewFactory} creates from the page. */
+    public void buildPage(Function<P, View> newViewFactory) {
+        viewFactory = newViewFactory;
         call.runFanOut(parts.size(), () -> startRound(trimParts().subList(0, 1)));
     }
 
@@ -131,12 +140,12 @@ public final class ShardListCall<P extends Response, T> {
         List<Part> unfinishedParts = trimParts();
         if (unfinishedParts.isEmpty()) {
             long nextCursor = parts.getLast().nextCursor;
-            call.sendView(pageType.factory()
+            call.sendView(viewFactory.apply(pageType.factory()
                     .apply(
                             parts.stream()
                                     .flatMap(part -> part.elements.stream())
                                     .toList(),
-                            nextCursor == 0 ? followingCursor : nextCursor));
+                            nextCursor == 0 ? followingCursor : nextCursor)));
         } else {
             startRound(unfinishedParts);
         }

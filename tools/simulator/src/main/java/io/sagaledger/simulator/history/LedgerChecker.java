@@ -92,7 +92,7 @@ final class LedgerChecker {
                 List.of(new Effect(transfer.payee(), AccountEntry.Type.CREDIT, transfer.capturedAmount()));
             case WITHDRAWAL ->
                 List.of(new Effect(transfer.payer(), AccountEntry.Type.WITHDRAWAL, transfer.capturedAmount()));
-            case TRANSFER, HOLD, REFUND ->
+            case TRANSFER, HOLD, REFUND, RECALL ->
                 List.of(
                         new Effect(transfer.payer(), AccountEntry.Type.HOLD, heldAmount),
                         new Effect(transfer.payee(), AccountEntry.Type.CREDIT, transfer.capturedAmount()),

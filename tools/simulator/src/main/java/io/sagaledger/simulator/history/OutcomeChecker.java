@@ -51,7 +51,7 @@ final class OutcomeChecker {
             case RESERVE_CAP, APPROVE, RESOLVE_PAYEE, PAYEE_APPROVE, ACCEPT -> !overdue;
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
             case COMMIT -> !overdue || GroupChecker.getMembership(transfer).legIndex() > 0;
-            case HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;
+            case RECALL, HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;
         };
         Invariant.P4_HOLD_DEADLINE.checkCondition(
                 valid, "%s is on the wrong side of the deadline of %s", step, transfer);

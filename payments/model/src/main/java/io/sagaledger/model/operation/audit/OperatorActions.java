@@ -41,6 +41,7 @@ import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
@@ -101,6 +102,11 @@ public final class OperatorActions {
                         .withText("refund_of", write.original().toApiString())
                         .withText("reason_code", write.reasonCode())
                         .withNumber("amount", write.amount());
+            case CreateRecall write ->
+                new OperatorAction(
+                                "create_recall", "transfers/" + write.original().toApiString())
+                        .withText("key", write.key())
+                        .withText("reason_code", write.reasonCode());
             case AcceptHold write ->
                 describeTransfer("accept_transfer", write).withNumberUnless("amount", write.amount(), 0);
             case RejectHold write ->

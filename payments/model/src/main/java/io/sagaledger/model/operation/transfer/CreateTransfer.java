@@ -124,8 +124,8 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
     public static final long MAX_TIMEOUT_MILLIS = 25_000;
-    private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     public static final long NO_DEADLINE = Long.MAX_VALUE;
+    static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     public static final int MAX_REFERENCE_LENGTH = 255;
 
     /**

@@ -66,7 +66,7 @@ public record GetRefundTotal(
         writer.writeBoolean(confirmed);
     }
 
-    private static GetRefundTotal readFields(ByteReader reader) {
+    static GetRefundTotal readFields(ByteReader reader) {
         return new GetRefundTotal(
                 reader.readVarLong(),
                 TransferId.readFrom(reader),

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.View;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
@@ -19,6 +20,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +50,28 @@ public record ListHolds(
             ShardKey.EXPLICIT,
             Idempotency.NATURAL,
             ListHolds::readFields,
-            List.of(new ApiRoute(
-                    "list_holds",
-                    "GET /v1/holds",
-                    FieldSet.of(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
-                    FieldSet.EMPTY,
-                    ResultShape.HOLD_PAGE,
-                    ListHolds::executeRoute)));
+            List.of(createRoute("list_holds", "GET /v1/holds", query -> query, page -> page)));
 
-    static void executeRoute(RequestFields fields, RouteCall call) {
+    /** Returns a route that reads each shard with the request that {@code wrapper} creates from its query. */
+    static ApiRoute createRoute(
+            String name,
+            String requestLine,
+            Function<ListHolds, Request> wrapper,
+            Function<Response.HoldPage, View> viewFactory) {
+        return new ApiRoute(
+                name,
+                requestLine,
+                FieldSet.of(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
+                FieldSet.EMPTY,
+                ResultShape.HOLD_PAGE,
+                (fields, call) -> executeRoute(fields, call, wrapper, viewFactory));
+    }
+
+    private static void executeRoute(
+            RequestFields fields,
+            RouteCall call,
+            Function<ListHolds, Request> wrapper,
+            Function<Response.HoldPage, View> viewFactory) {
         long account = fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0);
         String participant = FieldParsers.parseOptionalParticipant(fields);
         boolean confirmed = FieldParsers.parseConfirmed(fields);
@@ -72,8 +87,8 @@ public record ListHolds(
                         MAX_PAGE_SIZE,
                         pageType,
                         (shard, firstSlot, limit) ->
-                                new ListHolds(shard, firstSlot, limit, account, participant, confirmed))
-                .buildPage();
+                                wrapper.apply(new ListHolds(shard, firstSlot, limit, account, participant, confirmed)))
+                .buildPage(viewFactory);
     }
 
     /** Returns how much of a page's limit {@code hold} uses, so that the limit also bounds the page's bytes. */
@@ -110,7 +125,7 @@ public record ListHolds(
         writer.writeBoolean(confirmed);
     }
 
-    private static ListHolds readFields(ByteReader reader) {
+    static ListHolds readFields(ByteReader reader) {
         return new ListHolds(
                 reader.readVarInt(),
                 reader.readVarInt(),

@@ -15,7 +15,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Records that the endpoint for {@code role} received the outcome of the saga {@code sequence} from the owner of {@code epoch}. */
+/** Records that the endpoint for {@code role} received the notice with the number {@code sequence}, usually that of its saga, from the owner of {@code epoch}. */
 public record RecordNoticeDelivered(int shard, long sequence, ApprovalRole role, long epoch)
         implements Request.ForShard {
     private static final RowLayout LAYOUT = new RowLayout();

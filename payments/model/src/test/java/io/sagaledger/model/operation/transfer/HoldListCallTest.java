@@ -136,7 +136,7 @@ class HoldListCallTest {
         }
 
         Response.HoldPage readPage(long cursor, Random random) {
-            ListHolds.executeRoute(createFields(cursor), this);
+            ListHolds.SPEC.routes().getFirst().handler().executeRoute(createFields(cursor), this);
             for (int roundCount = 1; result == null; roundCount++) {
                 assertThat(roundCount).isLessThanOrEqualTo(MAX_ROUND_COUNT);
                 assertThat(requestedCount).isLessThanOrEqualTo(pageSize + SHARD_COUNT);

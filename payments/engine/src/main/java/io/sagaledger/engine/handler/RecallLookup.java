@@ -1,0 +1,146 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.CreditWindow;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.CreateRecall;
+import io.sagaledger.model.operation.transfer.FindRecall;
+import io.sagaledger.model.operation.transfer.GetRecallTotal;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds recalls by their original, which is also the scope of their keys. It changes no replicated state. */
+final class RecallLookup implements KeyScope {
+    private final MachineState state;
+    private final RefundQueries refunds;
+
+    RecallLookup(MachineState state, RefundQueries refunds) {
+        this.state = state;
+        this.refunds = refunds;
+    }
+
+    @Override
+    public long hashKey(Request write) {
+        return hashOriginal(((CreateRecall) write).original());
+    }
+
+    private long hashOriginal(TransferId original) {
+        return state.refunds.hashRecallKey(state.refunds.getKey(original));
+    }
+
+    @Nullable
+    Saga findOpenRecall(TransferId original) {
+        Saga recall = state.sagas.findOpenRecall(state.refunds.getKey(original));
+        return recall != null && recall.isRecallOf(original) ? recall : null;
+    }
+
+    @Override
+    public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
+        var request = (CreateRecall) write;
+        if (hasKey(findOpenRecall(request.original()), request)) {
+            return KeyUsage.Known.USED;
+        }
+        Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(request.original());
+        return mightContain.test(keyHash)
+                ? new KeyUsage.Unknown(history -> findByKey(search.apply(history), request) != null)
+                : KeyUsage.Known.UNUSED;
+    }
+
+    @Override
+    public Request unwrapRequest(Request write) {
+        return write;
+    }
+
+    @Override
+    public ApplyResult resolveRetry(Principal principal, Request write) {
+        var request = (CreateRecall) write;
+        if (!principal.canAccess(request.requesterId())) {
+            return new ApplyResult.Ready(Problems.NOT_PAYER);
+        }
+        Saga open = findOpenRecall(request.original());
+        if (open != null && hasKey(open, request)) {
+            return KeyLookup.answerRetry(request, open);
+        }
+        Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(request.original());
+        return new ApplyResult.Deferred(history -> {
+            TransferRecord ended = findByKey(search.apply(history), request);
+            return ended == null ? new ApplyResult.Resubmit(false) : KeyLookup.answerRetry(request, ended);
+        });
+    }
+
+    ApplyResult getRecallTotal(Caller caller, GetRecallTotal request) {
+        ApplyResult total = refunds.getRefundTotal(caller, request.totalRead());
+        TransferId original = request.totalRead().original();
+        if (findOpenRecall(original) != null) {
+            return total;
+        }
+        Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(original);
+        return new ApplyResult.Deferred(history -> {
+            List<TransferRecord> recent = search.apply(history);
+            return recent.size() < GetRecallTotal.MAX_RECENT_RECALL_COUNT || findByKey(recent, request) != null
+                    ? total
+                    : new ApplyResult.Ready(new Response.Problem(
+                            ErrorCode.INVALID_STATE,
+                            "transfer id=%s has had %d recalls within the key period, which is the limit"
+                                    .formatted(original.toApiString(), GetRecallTotal.MAX_RECENT_RECALL_COUNT)));
+        });
+    }
+
+    ApplyResult findRecall(Caller caller, FindRecall request) {
+        Saga open = findOpenRecall(request.original());
+        if (open != null) {
+            return TransferQueries.showIfVisible(open, caller.principal());
+        }
+        long keyHash = hashOriginal(request.original());
+        long minTimeMillis =
+                Math.min(request.minTimeMillis() - CreditWindow.TIME_MARGIN_MILLIS, state.getKeyCutoffMillis());
+        return new ApplyResult.Deferred(history -> TransferQueries.showIfVisible(
+                TransferRecords.findNewest(
+                        history,
+                        request.shard(),
+                        keyHash,
+                        minTimeMillis,
+                        ended -> ended.isRecallOf(request.original())),
+                caller.principal()));
+    }
+
+    /** The result lists the ended recalls of {@code original} whose keys last, on any thread. */
+    private Function<HistoryReader, List<TransferRecord>> prepareRecentSearch(TransferId original) {
+        int shard = state.context.getShard();
+        long keyHash = hashOriginal(original);
+        long cutoffMillis = state.getKeyCutoffMillis();
+        Predicate<TransferRecord> filter =
+                ended -> ended.isRecallOf(original) && ended.getLastStepMillis() >= cutoffMillis;
+        return history -> history.findByKeyHash(keyHash, cutoffMillis).stream()
+                .map(record -> TransferRecords.findFirstMatch(List.of(record), shard, filter))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static @Nullable TransferRecord findByKey(List<TransferRecord> recalls, Request.ForKey request) {
+        return recalls.stream()
+                .filter(recall -> hasKey(recall, request))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean hasKey(@Nullable TransferRecord recall, Request.ForKey request) {
+        return recall != null
+                && recall.getDetails().key().equals(request.packedKey().normalize());
+    }
+}

@@ -1,0 +1,88 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.RecallFixture.AMOUNT;
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shard of a recall loses entries after the credit of its return. */
+class RecallRecoveryTest {
+    private static final int RECALL_SHARD = TestCluster.SHARDING.getShard(PAYEE);
+
+    private final TestCluster cluster = new TestCluster(1, KeyHasher.createSeeded(1));
+    private final RecallFixture fixture = new RecallFixture(cluster, PAYEE);
+
+    @Test
+    void completesARecallWhoseAcceptWasLost() {
+        Response.Transfer recall = fixture.openRecall("recall");
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        fixture.acceptRecall(recall, 200);
+        recoverCluster(rollback);
+
+        assertThat(cluster.runSaga(new RejectHold(recall.id())).capturedAmount())
+                .isEqualTo(200);
+        fixture.assertReturnedAmount(200);
+        assertThat(fixture.openRecall("rest").amount()).isEqualTo(300);
+    }
+
+    @Test
+    void staysOpenUntilItsPayerCanRepeatTheLostDebit() {
+        Response.Transfer recall = fixture.openRecall("recall");
+        cluster.submitRequest(new Withdraw(PAYEE, "cash", AMOUNT));
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        cluster.submitRequest(new Deposit(PAYEE, "funds", AMOUNT));
+        fixture.acceptRecall(recall, 200);
+        recoverCluster(rollback);
+
+        assertProblem(fixture.acceptRecall(recall, 200), ErrorCode.INVALID_STATE);
+        cluster.submitRequest(new Deposit(PAYEE, "funds", AMOUNT));
+        assertThat(((Response.Transfer) fixture.acceptRecall(recall, 0)).capturedAmount())
+                .isEqualTo(200);
+        fixture.assertReturnedAmount(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"recall", "another key"})
+    void repeatsOnlyTheDebitIfTheWholeRecallWasLost(String key) {
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        fixture.acceptRecall(fixture.openRecall("recall"), 0);
+        recoverCluster(rollback);
+
+        Response.Transfer retry = fixture.openRecall(key);
+
+        assertThat(retry.state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(fixture.requestRecall(key)).isEqualTo(retry);
+        fixture.assertReturnedAmount(AMOUNT);
+    }
+
+    @Test
+    void refusesAnAcceptUntilARefundThatLostItsDebitIsRetried() {
+        Response.Transfer recall = fixture.openRecall("recall");
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        fixture.requestRefund(fixture.original.id(), "a", 200);
+        recoverCluster(rollback);
+
+        assertProblem(fixture.acceptRecall(recall, 0), ErrorCode.INVALID_STATE);
+        fixture.requestRefund(fixture.original.id(), "a", 200);
+        assertProblem(fixture.acceptRecall(recall, 0), ErrorCode.INVALID_STATE);
+        fixture.acceptRecall(recall, 300);
+        fixture.assertReturnedAmount(AMOUNT);
+    }
+
+    private void recoverCluster(Runnable rollback) {
+        rollback.run();
+        cluster.reconcileShards();
+        cluster.deliverAllMessages();
+    }
+}

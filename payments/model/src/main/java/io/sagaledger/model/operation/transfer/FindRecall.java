@@ -1,0 +1,78 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads the open recall of {@code original}, or else its latest one, on the {@code shard} of the original's payee.
+ *
+ * @param minTimeMillis archived recalls before this time may be omitted, unless their keys last
+ */
+public record FindRecall(int shard, TransferId original, long minTimeMillis) implements Request.ForShard {
+    public static final OperationSpec<FindRecall> SPEC = new OperationSpec<>(
+            221,
+            FeatureLevel.LEVEL_5,
+            FindRecall.class,
+            Authorization.ANY_CALLER,
+            WorkClass.READ,
+            ShardKey.EXPLICIT,
+            Idempotency.NATURAL,
+            FindRecall::readFields,
+            List.of());
+
+    /** Passes the open or latest recall of the payment {@code originalId} to {@code callback}, or a problem such as {@code transfer_not_found}. */
+    public static void findLatestRecall(
+            RouteCall call, int shardCount, TransferId originalId, Consumer<Response> callback) {
+        call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, true), response -> {
+            if (!(response instanceof Response.RefundOriginal found)) {
+                callback.accept(response);
+                return;
+            }
+            Response.Transfer original = found.transfer();
+            if (ReturnCall.checkOriginal(original, RecallCall.ACTION) != null) {
+                callback.accept(Problems.TRANSFER_NOT_FOUND);
+                return;
+            }
+            int shard = new Sharding(shardCount).getShard(original.payee());
+            call.submitRequest(
+                    call.getPrincipal(),
+                    new FindRecall(shard, original.id(), GetRefundTotal.getCreditMillis(original)),
+                    callback);
+        });
+    }
+
+    @Override
+    public boolean confirmed() {
+        return true;
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(shard);
+        original.writeTo(writer);
+        writer.writeVarLong(minTimeMillis);
+    }
+
+    private static FindRecall readFields(ByteReader reader) {
+        return new FindRecall(reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong());
+    }
+}
