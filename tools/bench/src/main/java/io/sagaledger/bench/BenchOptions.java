@@ -1,5 +1,6 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.scheme.AliasUsage;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
@@ -257,6 +258,9 @@ final class BenchOptions {
                     "Gives every bank of scheme a net debit cap: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     CapUsage caps = CapUsage.NONE;
 
+@Option(names = "--aliases", paramLabel = "PARTIES", description = "The parties that scheme names by IBAN: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+AliasUsage aliases = AliasUsage.NONE;
+
     @Option(
             names = "--currency",
             paramLabel = "CODE",
@@ -381,8 +385,7 @@ final class BenchOptions {
                     seed,
                     computeWorkerCount(),
                     approvalAddress,
-                    faults,
-                    caps);
+                    faults, caps, aliases);
             return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
         }
         Flood flood = workload == Workload.NOISY_NEIGHBOR
@@ -464,11 +467,11 @@ final class BenchOptions {
                         throw new IllegalArgumentException(option + " cannot be combined with --workload scheme");
                     });
         } else if (parsed.hasMatchedOption("--pull-fraction")
-                || caps != CapUsage.NONE
+                || caps != CapUsage.NONE || aliases != AliasUsage.NONE
                 || processCount != null
                 || faults.stream().anyMatch(Fault::silencesBanks)) {
             throw new IllegalArgumentException(
-                    "--pull-fraction, --caps, --processes and the fault silence require --workload scheme");
+                    "--pull-fraction, --caps, --aliases, --processes and the fault silence require --workload scheme");
         }
         if (getGroup().count() > 1 && (clusterFile == null || startTime == null)) {
             throw new IllegalArgumentException("--generator requires --cluster and --start-at");

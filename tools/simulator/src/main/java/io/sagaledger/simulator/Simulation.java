@@ -192,7 +192,8 @@ public final class Simulation {
         historyChecker.awaitFinalState(cluster.getNodes().getFirst());
         closures.checkClosures();
         closures.checkLostAccounts();
-        historyChecker.checkLosses();
+        workload.getAliases().checkPayments();
+historyChecker.checkLosses();
     }
 
     private void checkLiveness(List<SimulatedNode> nodes) {

@@ -23,7 +23,7 @@ public record SchemeConfig(
         int workerCount,
         InetSocketAddress approvalAddress,
         List<Fault> faults,
-        CapUsage caps) {
+        CapUsage caps, AliasUsage aliases) {
     String getParticipantName(Bank bank) {
         return namePrefix + bank;
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.AliasUse;
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.CapMovement;
@@ -49,6 +50,7 @@ final class History {
     final List<RunFailure> failures;
     final List<CapMovement> capMovements;
     final List<CapReading> capReadings;
+final List<AliasUse> aliasUses;
     final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
@@ -77,6 +79,7 @@ final class History {
         failures = selectEvents(events, RunFailure.class).toList();
         capMovements = selectEvents(events, CapMovement.class).toList();
         capReadings = selectEvents(events, CapReading.class).toList();
+aliasUses = selectEvents(events, AliasUse.class).toList();
         windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())

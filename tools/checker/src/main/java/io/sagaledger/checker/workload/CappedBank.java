@@ -40,7 +40,7 @@ final class CappedBank {
     /** Exceeds the time in which the last receipts reach the pool. */
     private static final Duration RECEIPT_DELAY = Duration.ofSeconds(2);
 
-    private final HttpApi api;
+    private final LineSender sender;
     private final HistoryFile history;
     private final Provisioner operator;
     private final Random random;
@@ -50,7 +50,7 @@ final class CappedBank {
 
     /** Creates the participant with its cap, and the one with which it trades. */
     CappedBank(HttpApi api, HistoryFile history, Random random) throws IOException, InterruptedException {
-        this.api = api;
+        sender = new LineSender(api, random);
         this.history = history;
         this.random = random;
         operator = new Provisioner(api);
@@ -112,7 +112,7 @@ final class CappedBank {
         long amount = 1 + random.nextLong(MAX_AMOUNT);
         switch (random.nextInt(25)) {
             case 0 ->
-                sendLine(createCapLine("put_cap")
+                sender.sendLine(createCapLine("put_cap")
                         .put("key", createKey())
                         .put("amount", CapMovement.MAX_CAP_AMOUNT - (random.nextInt(3) == 0 ? amount : 0)));
             case 1, 2 -> bookSettlement(random.nextBoolean() ? amount : -amount);
@@ -157,7 +157,7 @@ final class CappedBank {
 
     private void readExposure() throws InterruptedException {
         long startMicros = Micros.readClock();
-        JsonNode usage = sendLine(createCapLine("get_cap"));
+        JsonNode usage = sender.sendLine(createCapLine("get_cap"));
         if (usage.has("exposure")) {
             history.appendEvent(new CapReading(usage.get("exposure").asLong(), startMicros, Micros.readClock()));
         } else if (!usage.isMissingNode()) {
@@ -167,41 +167,13 @@ final class CappedBank {
 
     private JsonNode recordMovement(ObjectNode line, long amount) throws InterruptedException {
         long startMicros = Micros.readClock();
-        JsonNode body = sendLine(line);
+        JsonNode body = sender.sendLine(line);
         String outcome = body.isMissingNode()
                 ? CapMovement.UNKNOWN
                 : body.path("code").asText(body.path("reason").asText(CapMovement.APPLIED));
         history.appendEvent(
                 new CapMovement(line.path("key").asText(), amount, startMicros, Micros.readClock(), outcome));
         return body;
-    }
-
-    /** Repeats {@code line} until its answer is definite, and returns that body, or a missing node. */
-    private JsonNode sendLine(ObjectNode line) throws InterruptedException {
-        long deadlineMicros = Micros.readClock() + RecordingClient.RETRY_TIMEOUT_MICROS;
-        boolean mayHaveEffect = false;
-        while (Micros.readClock() < deadlineMicros) {
-            JsonNode result = sendAttempt(line);
-            int status = result.path("status").asInt(Call.NO_RESPONSE);
-            if (status == 200 || (status >= 400 && status < 500 && status != 429)) {
-                // A refused payout leaves its key unused, so an earlier attempt can still book it.
-                return status != 200 && mayHaveEffect ? MissingNode.getInstance() : result.path("body");
-            }
-            mayHaveEffect |= status != 429 && status != 503;
-            Thread.sleep(RecordingClient.RETRY_DELAY);
-        }
-        return MissingNode.getInstance();
-    }
-
-    private JsonNode sendAttempt(ObjectNode line) throws InterruptedException {
-        try {
-            return Json.MAPPER.readTree(api.sendRequest(
-                            api.createBatch(api.chooseNode(random), Caller.OPERATOR, line + "\n"),
-                            HttpApi.REQUEST_TIMEOUT)
-                    .body());
-        } catch (IOException _) {
-            return MissingNode.getInstance();
-        }
     }
 
     private ObjectNode createDebit(String operation, long amount) {

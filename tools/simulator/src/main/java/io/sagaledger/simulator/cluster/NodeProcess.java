@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -177,6 +178,10 @@ public final class NodeProcess {
 
     /** Does what the gateway does with a parsed request. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+if (request instanceof CreateTransfer transfer && transfer.needsResolution()) {
+submitRow(principal, request, callback);
+return;
+}
         getWorker(request.getShard(context.topology().sharding()))
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
     }

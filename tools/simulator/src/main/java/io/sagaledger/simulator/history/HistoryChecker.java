@@ -166,7 +166,8 @@ public final class HistoryChecker {
         windows.checkTotals(ledger.getTransfers());
         windows.checkRecoveryMarks();
         windows.checkStamps(ledger, client.awaitAllResponses(), observations, writes);
-        new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
+        new AliasChecker(operations, writes).checkAliases(ledger);
+new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new ApprovalChecker(cluster, ledger, writes, participants).checkApprovals();
     }
 

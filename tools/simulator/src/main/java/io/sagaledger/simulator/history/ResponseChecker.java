@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -109,6 +110,8 @@ final class ResponseChecker {
             case TRANSFER_NOT_FOUND ->
                 !operation.isWrite() || !operation.getPrincipal().isOperator();
             case ACCOUNT_NOT_FOUND -> !request.confirmed();
+// AliasChecker decides whether the alias should have been found.
+case ALIAS_NOT_FOUND -> request instanceof GetAlias;
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;
         };

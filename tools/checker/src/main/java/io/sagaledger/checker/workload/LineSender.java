@@ -1,0 +1,42 @@
+package io.sagaledger.checker.workload;
+
+import io.sagaledger.checker.history.Micros;
+import io.sagaledger.checker.history.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.checker.history.Call;
+import java.util.Random;
+import java.io.IOException;
+import io.sagaledger.checker.history.Caller;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+/** Sends single batch lines as the operator, each attempt to a random node. */
+record LineSender(HttpApi api, Random random) {
+    /** Repeats {@code line} until its answer is definite, and returns that body, or a missing node. */
+    JsonNode sendLine(ObjectNode line) throws InterruptedException {
+        long deadlineMicros = Micros.readClock() + RecordingClient.RETRY_TIMEOUT_MICROS;
+        boolean mayHaveEffect = false;
+        while (Micros.readClock() < deadlineMicros) {
+            JsonNode result = sendAttempt(line);
+            int status = result.path("status").asInt(Call.NO_RESPONSE);
+            if (status == 200 || (status >= 400 && status < 500 && status != 429)) {
+                // A refused payout leaves its key unused, so an earlier attempt can still book it.
+                return status != 200 && mayHaveEffect ? MissingNode.getInstance() : result.path("body");
+            }
+            mayHaveEffect |= status != 429 && status != 503;
+            Thread.sleep(RecordingClient.RETRY_DELAY);
+        }
+        return MissingNode.getInstance();
+    }
+
+    private JsonNode sendAttempt(ObjectNode line) throws InterruptedException {
+        try {
+            return Json.MAPPER.readTree(api.sendRequest(
+                            api.createBatch(api.chooseNode(random), Caller.OPERATOR, line + "\n"),
+                            HttpApi.REQUEST_TIMEOUT)
+                    .body());
+        } catch (IOException _) {
+            return MissingNode.getInstance();
+        }
+    }
+
+}
