@@ -1,27 +1,29 @@
 package io.sagaledger.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import io.sagaledger.client.Transfer;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.client.Alias;
-import io.sagaledger.client.ClientConfig;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.nio.file.Path;
 import io.sagaledger.client.AuditLogPage;
-import io.sagaledger.client.NewTransfer;
-import java.util.ArrayList;
-import io.sagaledger.client.Participant;
-import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.NewAccount;
+import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.Transfer;
+import io.sagaledger.devcluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Uses aliases on real nodes, through HTTP, the Java client and the commands. */
 @Timeout(180)
 class AliasApiTest {
@@ -49,22 +51,32 @@ class AliasApiTest {
         ApiCaller north = createBank("alias-north", 43_000);
         ApiCaller south = createBank("alias-south", 43_010);
         String iban = "'type': 'iban', 'value': 'de89 3704 0044 0532 0130 00'";
-        String payment = "{'payer': 43000, 'payee_alias': {'type': 'iban', 'value': 'DE89370400440532013000'}, 'amount': 5}";
+        String payment =
+                "{'payer': 43000, 'payee_alias': {'type': 'iban', 'value': 'DE89370400440532013000'}, 'amount': 5}";
 
         JsonNode alias = south.getResult("POST /v1/aliases", "create", "{%s, 'account': 43010}".formatted(iban));
         assertThat(alias.path("value").asText()).isEqualTo("DE89370400440532013000");
-        assertThat(south.getResult("POST /v1/aliases", "create", "{%s, 'account': 43010}".formatted(iban))).isEqualTo(alias);
-        assertThat(north.getResult("POST /v1/aliases/lookup", null, "{%s}".formatted(iban))).isEqualTo(alias);
+        assertThat(south.getResult("POST /v1/aliases", "create", "{%s, 'account': 43010}".formatted(iban)))
+                .isEqualTo(alias);
+        assertThat(north.getResult("POST /v1/aliases/lookup", null, "{%s}".formatted(iban)))
+                .isEqualTo(alias);
         JsonNode original = north.getResult("POST /v1/transfers", "first", payment);
         assertThat(original.path("payee").asLong()).isEqualTo(43_010);
         assertThat(original.path("payee_alias_hash")).isEqualTo(alias.path("hash"));
 
         south.getResult("POST /v1/aliases/update", "move", "{%s, 'account': 43011}".formatted(iban));
-        assertThat(north.getResult("POST /v1/transfers", "second", payment).path("payee").asLong()).isEqualTo(43_011);
+        assertThat(north.getResult("POST /v1/transfers", "second", payment)
+                        .path("payee")
+                        .asLong())
+                .isEqualTo(43_011);
         south.getResult("POST /v1/aliases/delete", "delete", "{%s}".formatted(iban));
-        assertThat(north.getResult("POST /v1/transfers", "third", payment).path("reason").asText()).isEqualTo("payee_not_found");
+        assertThat(north.getResult("POST /v1/transfers", "third", payment)
+                        .path("reason")
+                        .asText())
+                .isEqualTo("payee_not_found");
         assertThat(north.getResult("POST /v1/transfers", "first", payment)).isEqualTo(original);
-        assertThat(north.getErrorCode("POST /v1/aliases/lookup", null, "{%s}".formatted(iban))).isEqualTo("alias_not_found");
+        assertThat(north.getErrorCode("POST /v1/aliases/lookup", null, "{%s}".formatted(iban)))
+                .isEqualTo("alias_not_found");
         assertThat(client.getAccount(43_000).join().balance()).isEqualTo(990);
     }
 
@@ -75,29 +87,53 @@ class AliasApiTest {
         String phone = "'type': 'phone', 'value': '+44 20 7946 0001'";
         holder.getResult("POST /v1/aliases", null, "{%s, 'account': 43020}".formatted(phone));
 
-        assertThat(other.getErrorCode("POST /v1/aliases", "key", "{%s, 'account': 43030}".formatted(phone))).isEqualTo("alias_exists");
-        assertThat(other.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43030}".formatted(phone))).isEqualTo("forbidden");
-        assertThat(holder.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43030}".formatted(phone))).isEqualTo("forbidden");
-        assertThat(holder.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43029}".formatted(phone))).isEqualTo("account_not_found");
-        assertThat(other.getErrorCode("GET /v1/aliases?participant=alias-holder", null, "")).isEqualTo("forbidden");
+        assertThat(other.getErrorCode("POST /v1/aliases", "key", "{%s, 'account': 43030}".formatted(phone)))
+                .isEqualTo("alias_exists");
+        assertThat(other.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43030}".formatted(phone)))
+                .isEqualTo("forbidden");
+        assertThat(holder.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43030}".formatted(phone)))
+                .isEqualTo("forbidden");
+        assertThat(holder.getErrorCode("POST /v1/aliases/update", null, "{%s, 'account': 43029}".formatted(phone)))
+                .isEqualTo("account_not_found");
+        assertThat(other.getErrorCode("GET /v1/aliases?participant=alias-holder", null, ""))
+                .isEqualTo("forbidden");
         Map<String, String> fieldsByParty = Map.of(
-                "'payee_alias': {'type': 'iban', 'value': 'DE89370400440532013001'}", "payee_alias.value",
-                "'payee_alias': {'type': 'bic', 'value': 'DEUTDEFF'}", "payee_alias.type",
-                "'payee_alias': {'type': 'email'}", "payee_alias.value",
-                "'payee_alias': 'DE89370400440532013000'", "payee_alias",
-                "'payee': 43030, 'payee_alias': {%s}".formatted(phone), "payee_alias",
-                "'payee_alias': {%s}".formatted(phone), "payee_alias");
+                "'payee_alias': {'type': 'iban', 'value': 'DE89370400440532013001'}",
+                "payee_alias.value",
+                "'payee_alias': {'type': 'bic', 'value': 'DEUTDEFF'}",
+                "payee_alias.type",
+                "'payee_alias': {'type': 'email'}",
+                "payee_alias.value",
+                "'payee_alias': 'DE89370400440532013000'",
+                "payee_alias",
+                "'payee': 43030, 'payee_alias': {%s}".formatted(phone),
+                "payee_alias",
+                "'payee_alias': {%s}".formatted(phone),
+                "payee_alias");
         for (var party : fieldsByParty.entrySet()) {
-            assertThat(holder.getBody("POST /v1/transfers", "key", "{'payer': 43020, 'amount': 1, %s}".formatted(party.getKey())).path("field").asText()).as(party.getKey()).isEqualTo(party.getValue());
+            assertThat(holder.getBody(
+                                    "POST /v1/transfers",
+                                    "key",
+                                    "{'payer': 43020, 'amount': 1, %s}".formatted(party.getKey()))
+                            .path("field")
+                            .asText())
+                    .as(party.getKey())
+                    .isEqualTo(party.getValue());
         }
     }
 
     @Test
     void limitsTheLookupsOfAParticipant() throws Exception {
-        var bank = new ApiCaller(operator.urls().subList(0, 1), createBank("alias-curious", 43_040).token());
-        String lines = "{'op': 'lookup_alias', 'type': 'email', 'value': 'nobody@example.com', 'consistency': 'local'}\n".repeat(20_000);
+        var bank = new ApiCaller(
+                operator.urls().subList(0, 1),
+                createBank("alias-curious", 43_040).token());
+        String lines =
+                "{'op': 'lookup_alias', 'type': 'email', 'value': 'nobody@example.com', 'consistency': 'local'}\n"
+                        .repeat(20_000);
 
-        List<Integer> statuses = bank.getLines("POST /v1/batch", null, lines).stream().map(result -> result.path("status").asInt()).toList();
+        List<Integer> statuses = bank.getLines("POST /v1/batch", null, lines).stream()
+                .map(result -> result.path("status").asInt())
+                .toList();
 
         assertThat(statuses).containsOnly(404, 429);
         assertThat(statuses).filteredOn(status -> status == 404).hasSizeGreaterThanOrEqualTo(1_000);
@@ -116,46 +152,71 @@ class AliasApiTest {
             payments.add(client.createTransfer(new NewTransfer("busy-" + payments.size(), 43_059, alias, 1)));
             Thread.sleep(2);
         }
-        Transfer hold = client.createHold(new NewTransfer("hold", 43_059, alias, 1).withTimeout(Duration.ofMinutes(1))).join();
+        Transfer hold = client.createHold(new NewTransfer("hold", 43_059, alias, 1).withTimeout(Duration.ofMinutes(1)))
+                .join();
 
         assertThat(move.join().version()).isEqualTo(2);
         assertThat(client.acceptHold(hold.id()).join().payee()).isEqualTo(43_051);
-        assertThat(payments).map(CompletableFuture::join).extracting(Transfer::state).containsOnly(Transfer.State.COMPLETED);
-        assertThat(client.getAccount(43_050).join().balance() + client.getAccount(43_051).join().balance()).isEqualTo(2_001 + payments.size());
+        assertThat(payments)
+                .map(CompletableFuture::join)
+                .extracting(Transfer::state)
+                .containsOnly(Transfer.State.COMPLETED);
+        assertThat(client.getAccount(43_050).join().balance()
+                        + client.getAccount(43_051).join().balance())
+                .isEqualTo(2_001 + payments.size());
     }
 
     @Test
     void managesAliasesWithCommands(@TempDir Path directory) throws Exception {
         createBank("alias-commands", 43_060);
-        client.putQuotas("alias-commands", new Participant.Quotas(null, null, 2L)).join();
+        client.putQuotas("alias-commands", new Participant.Quotas(null, null, 2L))
+                .join();
 
-        assertThat(runCommand(0, "alias create iban gb82 west 1234 5698 7654 32 --account 43060")).containsPattern("GB82WEST12345698765432 +43060 +alias-commands +1");
+        assertThat(runCommand(0, "alias create iban gb82 west 1234 5698 7654 32 --account 43060"))
+                .containsPattern("GB82WEST12345698765432 +43060 +alias-commands +1");
         runCommand(0, "alias create email Private.Person@Example.com --account 43060");
         runCommand(1, "alias create phone +4915123456789 --account 43060");
         runCommand(0, "alias update email private.person@example.com --account 43061");
-        String hash = client.lookupAlias(Alias.Name.ofEmail("PRIVATE.PERSON@example.com")).join().hash();
-        assertThat(runCommand(0, "transfer create --payer 43060 --payee-alias email:private.person@example.com --amount 7")).contains("43061", hash);
+        String hash = client.lookupAlias(Alias.Name.ofEmail("PRIVATE.PERSON@example.com"))
+                .join()
+                .hash();
+        assertThat(runCommand(
+                        0, "transfer create --payer 43060 --payee-alias email:private.person@example.com --amount 7"))
+                .contains("43061", hash);
         runCommand(0, "alias delete iban GB82WEST12345698765432");
         runCommand(1, "alias lookup iban GB82WEST12345698765432");
 
         var exports = new ExportFiles(cluster.getDirectory(), directory);
-        assertThat(ExportFiles.queryRows("select hash, type, account, version from " + exports.exportTable("aliases.parquet", "--type=aliases", "--participant=alias-commands"))).containsExactly(hash + "|email|43061|2");
-        assertThat(ExportFiles.queryRows("select payee_alias_hash from %s where payer = 43060".formatted(exports.exportTable("transfers.parquet", "--participant=alias-commands")))).containsExactly(hash);
-        assertThat(client.listAuditLog(100, null).join().records()).filteredOn(record -> record.target().equals("aliases/" + hash)).extracting(AuditLogPage.Entry::action).containsExactlyInAnyOrder("create_alias", "update_alias");
-        assertThat(client.getUsage().join()).filteredOn(usage -> "alias-commands".equals(usage.name())).extracting(Participant.Usage::aliases).containsExactly(1L);
-        assertThat(operator.readText("/metrics")).contains("sagaledger_aliases{", "sagaledger_stale_alias_attestations_total{");
+        assertThat(ExportFiles.queryRows("select hash, type, account, version from "
+                        + exports.exportTable("aliases.parquet", "--type=aliases", "--participant=alias-commands")))
+                .containsExactly(hash + "|email|43061|2");
+        assertThat(ExportFiles.queryRows("select payee_alias_hash from %s where payer = 43060"
+                        .formatted(exports.exportTable("transfers.parquet", "--participant=alias-commands"))))
+                .containsExactly(hash);
+        assertThat(client.listAuditLog(100, null).join().records())
+                .filteredOn(record -> record.target().equals("aliases/" + hash))
+                .extracting(AuditLogPage.Entry::action)
+                .containsExactlyInAnyOrder("create_alias", "update_alias");
+        assertThat(client.getUsage().join())
+                .filteredOn(usage -> "alias-commands".equals(usage.name()))
+                .extracting(Participant.Usage::aliases)
+                .containsExactly(1L);
+        assertThat(operator.readText("/metrics"))
+                .contains("sagaledger_aliases{", "sagaledger_stale_alias_attestations_total{");
     }
 
     /** Creates a participant with two accounts. */
     private ApiCaller createBank(String name, long firstAccount) {
         client.putParticipant(name, null).join();
         for (long id = firstAccount; id < firstAccount + 2; id++) {
-            client.createAccount(new NewAccount(id, CURRENCY, name, 1_000, null)).join();
+            client.createAccount(new NewAccount(id, CURRENCY, name, 1_000, null))
+                    .join();
         }
         return new ApiCaller(operator.urls(), client.createToken(name).join().token());
     }
 
     private String runCommand(int expectedExitCode, String command) {
-        return CommandOutput.captureOutput(expectedExitCode, (command + " --cluster=" + cluster.getDirectory()).split(" "));
+        return CommandOutput.captureOutput(
+                expectedExitCode, (command + " --cluster=" + cluster.getDirectory()).split(" "));
     }
 }

@@ -1,6 +1,5 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.client.Alias;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.client.Account;
+import io.sagaledger.client.Alias;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
@@ -88,8 +88,8 @@ class BackupTest {
     private static final long CAP = 500;
     private static final long PAY_IN = 30;
     private static final long ALIAS_ACCOUNT = 300;
-private static final Alias.Name IBAN = Alias.Name.ofIban("DE89 3704 0044 0532 0130 00");
-private static final long SPLIT_PAYER = 200;
+    private static final Alias.Name IBAN = Alias.Name.ofIban("DE89 3704 0044 0532 0130 00");
+    private static final long SPLIT_PAYER = 200;
     private static final List<Long> SPLIT_PAYEES = List.of(201L, 202L, 203L, 204L, 205L);
     private static final int SPLIT_SENDER_COUNT = 16;
 
@@ -106,7 +106,7 @@ private static final long SPLIT_PAYER = 200;
     private List<Transfer> acknowledgedBeforeBackup;
     private Transfer approvingHold;
     private Window closedWindow;
-private Alias alias;
+    private Alias alias;
     private JsonNode participants;
     private JsonNode fees;
     private String participantToken;
@@ -225,16 +225,17 @@ private Alias alias;
     }
 
     @Test
-void keepsTheAliasesAndTheKeyOfTheirHashes() throws Exception {
-client.createAccount(new NewAccount(ALIAS_ACCOUNT + 1, "CHF", 0)).get();
-assertThat(client.lookupAlias(IBAN).get()).isEqualTo(alias);
-Transfer payment = client.createTransfer(new NewTransfer("by-iban", ALIAS_ACCOUNT + 1, IBAN, AMOUNT)).get();
-assertThat(payment.payee()).isEqualTo(ALIAS_ACCOUNT);
-assertThat(payment.reason()).isEqualTo("insufficient_funds");
-assertThat(client.deleteAlias(IBAN).get().account()).isNull();
-}
+    void keepsTheAliasesAndTheKeyOfTheirHashes() throws Exception {
+        client.createAccount(new NewAccount(ALIAS_ACCOUNT + 1, "CHF", 0)).get();
+        assertThat(client.lookupAlias(IBAN).get()).isEqualTo(alias);
+        Transfer payment = client.createTransfer(new NewTransfer("by-iban", ALIAS_ACCOUNT + 1, IBAN, AMOUNT))
+                .get();
+        assertThat(payment.payee()).isEqualTo(ALIAS_ACCOUNT);
+        assertThat(payment.reason()).isEqualTo("insufficient_funds");
+        assertThat(client.deleteAlias(IBAN).get().account()).isNull();
+    }
 
-@Test
+    @Test
     void discardsTheOperatorTokensOfTheSourceCluster() throws Exception {
         assertThat(client.listOperatorTokens().get())
                 .containsExactly(new OperatorToken(1, "init", OperatorToken.Role.ADMIN));
@@ -488,8 +489,8 @@ assertThat(client.deleteAlias(IBAN).get().account()).isNull();
         client.createAccount(new NewAccount(APPROVED_PAYER, "EUR", "bank", OPENING_BALANCE, null))
                 .get();
         client.createAccount(new NewAccount(ALIAS_ACCOUNT, "CHF", 0)).get();
-alias = client.createAlias(IBAN, ALIAS_ACCOUNT).get();
-client.createAccount(new NewAccount(SPLIT_PAYER, "USD", OPENING_BALANCE))
+        alias = client.createAlias(IBAN, ALIAS_ACCOUNT).get();
+        client.createAccount(new NewAccount(SPLIT_PAYER, "USD", OPENING_BALANCE))
                 .get();
         SPLIT_PAYEES.stream()
                 .map(id -> client.createAccount(new NewAccount(id, "USD", 0)))

@@ -1,10 +1,11 @@
 package io.sagaledger.model;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AliasNormalizerTest {
     @ParameterizedTest
@@ -48,7 +49,10 @@ class AliasNormalizerTest {
             EMAIL | mailto:ada@example.com      | e-mail address
             """)
     void namesTheCauseOfARefusal(AliasType type, String spelling, String expectedCause) {
-        assertThatThrownBy(() -> AliasNormalizer.normalizeValue(type, spelling)).isInstanceOf(IllegalArgumentException.class).hasMessageContaining(expectedCause).hasNoCause();
+        assertThatThrownBy(() -> AliasNormalizer.normalizeValue(type, spelling))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(expectedCause)
+                .hasNoCause();
     }
 
     @Test
@@ -56,7 +60,11 @@ class AliasNormalizerTest {
         AliasHash hash = new AliasHasher(42).hashAlias(AliasType.IBAN, "DE89370400440532013000");
 
         assertThat(hash.toApiString()).isEqualTo("8ef86eb1f164171be08a2021a061d828");
-        assertThat(new AliasHasher(43).hashAlias(AliasType.IBAN, "DE89370400440532013000")).isNotEqualTo(hash);
-        assertThat(new AliasHasher(42).hashAlias(AliasType.EMAIL, "a@example.com").getType()).isEqualTo(AliasType.EMAIL);
+        assertThat(new AliasHasher(43).hashAlias(AliasType.IBAN, "DE89370400440532013000"))
+                .isNotEqualTo(hash);
+        assertThat(new AliasHasher(42)
+                        .hashAlias(AliasType.EMAIL, "a@example.com")
+                        .getType())
+                .isEqualTo(AliasType.EMAIL);
     }
 }

@@ -152,6 +152,8 @@ class ProtocolCodecTest {
             case "int", "java.lang.Integer" -> random.nextInt(100_000);
             case "boolean", "java.lang.Boolean" -> random.nextBoolean();
             case "long[]" -> random.longs(3).toArray();
+            case "byte[]" -> new byte[] {(byte) random.nextInt()};
+            case "java.util.UUID" -> new UUID(random.nextLong(), random.nextLong());
             case "java.lang.String" ->
                 random.nextBoolean()
                         ? new UUID(random.nextLong(), random.nextLong()).toString()

@@ -1,9 +1,10 @@
 package io.sagaledger.model;
 
-import java.util.HexFormat;
-import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.ByteReader;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
 class QuotasTest {

@@ -1,6 +1,5 @@
 package io.sagaledger.bench;
 
-import io.sagaledger.bench.scheme.AliasUsage;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
@@ -9,6 +8,7 @@ import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
+import io.sagaledger.bench.scheme.AliasUsage;
 import io.sagaledger.bench.scheme.BankPopulation;
 import io.sagaledger.bench.scheme.CapUsage;
 import io.sagaledger.bench.scheme.SchemeConfig;
@@ -258,8 +258,12 @@ final class BenchOptions {
                     "Gives every bank of scheme a net debit cap: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     CapUsage caps = CapUsage.NONE;
 
-@Option(names = "--aliases", paramLabel = "PARTIES", description = "The parties that scheme names by IBAN: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-AliasUsage aliases = AliasUsage.NONE;
+    @Option(
+            names = "--aliases",
+            paramLabel = "PARTIES",
+            description =
+                    "The parties that scheme names by IBAN: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    AliasUsage aliases = AliasUsage.NONE;
 
     @Option(
             names = "--currency",
@@ -385,7 +389,9 @@ AliasUsage aliases = AliasUsage.NONE;
                     seed,
                     computeWorkerCount(),
                     approvalAddress,
-                    faults, caps, aliases);
+                    faults,
+                    caps,
+                    aliases);
             return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
         }
         Flood flood = workload == Workload.NOISY_NEIGHBOR
@@ -467,7 +473,8 @@ AliasUsage aliases = AliasUsage.NONE;
                         throw new IllegalArgumentException(option + " cannot be combined with --workload scheme");
                     });
         } else if (parsed.hasMatchedOption("--pull-fraction")
-                || caps != CapUsage.NONE || aliases != AliasUsage.NONE
+                || caps != CapUsage.NONE
+                || aliases != AliasUsage.NONE
                 || processCount != null
                 || faults.stream().anyMatch(Fault::silencesBanks)) {
             throw new IllegalArgumentException(

@@ -193,7 +193,7 @@ public final class Simulation {
         closures.checkClosures();
         closures.checkLostAccounts();
         workload.getAliases().checkPayments();
-historyChecker.checkLosses();
+        historyChecker.checkLosses();
     }
 
     private void checkLiveness(List<SimulatedNode> nodes) {

@@ -46,21 +46,25 @@ public sealed interface ApiRequest {
     }
 
     record CreateIban(long account) implements ApiRequest {
-@Override
-public void writeTo(RequestEncoder encoder) {
-addIban(encoder.startPost("create_alias", "/v1/aliases"), account).addField("account", account);
-}
-}
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            addIban(encoder.startPost("create_alias", "/v1/aliases"), account).addField("account", account);
+        }
+    }
 
-private static JsonBuffer addIban(JsonBuffer body, long account) {
-return body.addConstantField("type", "iban").addConstantField("value", Ibans.formatIban(account));
-}
+    private static JsonBuffer addIban(JsonBuffer body, long account) {
+        return body.addConstantField("type", "iban").addConstantField("value", Ibans.formatIban(account));
+    }
 
-private static void addParty(JsonBuffer body, String idField, String aliasField, long account, boolean byIban) {
-if (byIban) { addIban(body.startObject(aliasField), account).endObject(); } else { body.addField(idField, account); }
-}
+    private static void addParty(JsonBuffer body, String idField, String aliasField, long account, boolean byIban) {
+        if (byIban) {
+            addIban(body.startObject(aliasField), account).endObject();
+        } else {
+            body.addField(idField, account);
+        }
+    }
 
-/** How a saga is created, and when the node answers. */
+    /** How a saga is created, and when the node answers. */
     enum SagaMode {
         WAIT_TERMINAL,
         WAIT_ACCEPTED,
@@ -77,15 +81,21 @@ if (byIban) { addIban(body.startObject(aliasField), account).endObject(); } else
 
         @Override
         public void writeTo(RequestEncoder encoder) {
-            writeFields(encoder, false, false); }
+            writeFields(encoder, false, false);
+        }
 
-private JsonBuffer writeFields(RequestEncoder encoder, boolean payerByIban, boolean payeeByIban) { JsonBuffer body = mode == SagaMode.HOLD
+        private JsonBuffer writeFields(RequestEncoder encoder, boolean payerByIban, boolean payeeByIban) {
+            JsonBuffer body = mode == SagaMode.HOLD
                     ? encoder.startPost("create_hold", "/v1/holds")
                     : encoder.startPost("create_transfer", TRANSFERS_PATH);
-            if (payerByIban) { body.addField("transaction_id", key); } else { encoder.setIdempotencyKey(key); }
-addParty(body, "payer", "payer_alias", payer, payerByIban);
-addParty(body, "payee", "payee_alias", payee, payeeByIban);
-body.addField("amount", amount);
+            if (payerByIban) {
+                body.addField("transaction_id", key);
+            } else {
+                encoder.setIdempotencyKey(key);
+            }
+            addParty(body, "payer", "payer_alias", payer, payerByIban);
+            addParty(body, "payee", "payee_alias", payee, payeeByIban);
+            body.addField("amount", amount);
             if (timeoutMillis != 0) {
                 body.addField("timeout_ms", timeoutMillis);
             }
@@ -98,7 +108,9 @@ body.addField("amount", amount);
 
     /** A transfer with a reference, and with {@code metadataJson} as its metadata. */
     @SuppressWarnings("ArrayRecordComponent") // No instance is compared.
-    record CreatePayment(CreateSaga saga, String reference, byte[] metadataJson, boolean payerByIban, boolean payeeByIban) implements ApiRequest {
+    record CreatePayment(
+            CreateSaga saga, String reference, byte[] metadataJson, boolean payerByIban, boolean payeeByIban)
+            implements ApiRequest {
         @Override
         public long getRoutingAccount() {
             return saga.payer();
@@ -106,7 +118,9 @@ body.addField("amount", amount);
 
         @Override
         public void writeTo(RequestEncoder encoder) {
-            saga.writeFields(encoder, payerByIban, payeeByIban).addConstantField("reference", reference).addRawField("metadata", metadataJson);
+            saga.writeFields(encoder, payerByIban, payeeByIban)
+                    .addConstantField("reference", reference)
+                    .addRawField("metadata", metadataJson);
         }
 
         @Override

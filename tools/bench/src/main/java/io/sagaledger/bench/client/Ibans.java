@@ -1,6 +1,7 @@
 package io.sagaledger.bench.client;
 
 import java.nio.charset.StandardCharsets;
+
 /** Derives a German IBAN from an account's id. */
 public final class Ibans {
     private static final int LENGTH = 22;

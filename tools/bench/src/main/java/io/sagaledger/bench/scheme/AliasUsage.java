@@ -1,6 +1,7 @@
 package io.sagaledger.bench.scheme;
 
 import java.util.Locale;
+
 /** Which parties a payment of {@code scheme} names by IBAN. */
 public enum AliasUsage {
     NONE,

@@ -94,7 +94,14 @@ final class PaymentPlanner {
                         (int) config.group().runId(),
                         0)
                 .withChecksumOf(saga, JsonLineReader.hashBytes(metadata, 0, metadata.length));
-        return new Payment(reference, new CreatePayment(saga, reference.formatText(), metadata, config.aliases() == AliasUsage.BOTH, config.aliases() != AliasUsage.NONE));
+        return new Payment(
+                reference,
+                new CreatePayment(
+                        saga,
+                        reference.formatText(),
+                        metadata,
+                        config.aliases() == AliasUsage.BOTH,
+                        config.aliases() != AliasUsage.NONE));
     }
 
     /** Selects the bank of a read as those of the requests are selected. */

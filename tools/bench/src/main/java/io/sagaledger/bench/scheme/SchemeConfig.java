@@ -23,7 +23,8 @@ public record SchemeConfig(
         int workerCount,
         InetSocketAddress approvalAddress,
         List<Fault> faults,
-        CapUsage caps, AliasUsage aliases) {
+        CapUsage caps,
+        AliasUsage aliases) {
     String getParticipantName(Bank bank) {
         return namePrefix + bank;
     }

@@ -74,7 +74,10 @@ final class SchemeDriver implements Scenario.Driver {
     }
 
     @Override
-    public void prepareLoad() throws IOException, InterruptedException {if (config.aliases() != AliasUsage.NONE) { IbanRegistration.registerIbans(config.accounts(), environment.workers()); }
+    public void prepareLoad() throws IOException, InterruptedException {
+        if (config.aliases() != AliasUsage.NONE) {
+            IbanRegistration.registerIbans(config.accounts(), environment.workers());
+        }
 
         workers.forEach(worker -> worker.getLoadWorker().addTickListener(worker::runTimers));
         var address = new InetSocketAddress(

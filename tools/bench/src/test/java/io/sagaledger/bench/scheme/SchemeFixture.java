@@ -88,7 +88,8 @@ final class SchemeFixture implements AutoCloseable {
                 1,
                 InetSocketAddress.createUnresolved("127.0.0.1", 0),
                 faults,
-                CapUsage.NONE, AliasUsage.NONE);
+                CapUsage.NONE,
+                AliasUsage.NONE);
         lines = new LineChecker(
                 config, FeeSchedule.OF_WORKLOADS, records, (_, report) -> foreignReceipts.add(report), violationLog);
         var scope = new FaultScope(faults, cluster.getNodes());

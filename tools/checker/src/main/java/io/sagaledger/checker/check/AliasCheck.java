@@ -1,18 +1,19 @@
 package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.AliasUse;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
 /** A payment or a lookup uses an account that its alias named while it ran, and a retry gets its original transfer. */
 final class AliasCheck implements Check {
     @Override
     public String getName() {
-        return "P15 No payment uses the previous account of an alias";
+        return "P15 No payment uses an outdated alias";
     }
 
     @Override
@@ -21,22 +22,40 @@ final class AliasCheck implements Check {
     }
 
     static void checkUses(List<AliasUse> uses, Violations violations) {
-        List<AliasUse> ordered = uses.stream().sorted(Comparator.comparingLong(AliasUse::startMicros)).toList();
-        Map<String, List<AliasUse>> changesByAlias = ordered.stream().filter(use -> use.kind() == AliasUse.Kind.CHANGE).collect(Collectors.groupingBy(AliasUse::alias));
+        List<AliasUse> ordered = uses.stream()
+                .sorted(Comparator.comparingLong(AliasUse::startMicros))
+                .toList();
+        Map<String, List<AliasUse>> changesByAlias = ordered.stream()
+                .filter(use -> use.kind() == AliasUse.Kind.CHANGE)
+                .collect(Collectors.groupingBy(AliasUse::alias));
         Map<String, Long> firstStartMicrosByKey = new HashMap<>();
         Map<String, AliasUse> originalsByKey = new HashMap<>();
         for (AliasUse use : ordered) {
-            violations.requireThat(use.kind() != AliasUse.Kind.REFUSAL, "a request for an alias has a wrong outcome", use);
+            violations.requireThat(
+                    use.kind() != AliasUse.Kind.REFUSAL, "a request for an alias has a wrong outcome", use);
             // An earlier attempt of a payment can have started its transfer.
-            long startMicros = use.kind() == AliasUse.Kind.PAYMENT ? firstStartMicrosByKey.computeIfAbsent(use.key(), _ -> use.startMicros()) : use.startMicros();
-            if (use.kind() == AliasUse.Kind.CHANGE || use.kind() == AliasUse.Kind.REFUSAL || use.outcome().equals(AliasUse.UNKNOWN)) {
+            long startMicros = use.kind() == AliasUse.Kind.PAYMENT
+                    ? firstStartMicrosByKey.computeIfAbsent(use.key(), _ -> use.startMicros())
+                    : use.startMicros();
+            if (use.kind() == AliasUse.Kind.CHANGE
+                    || use.kind() == AliasUse.Kind.REFUSAL
+                    || use.outcome().equals(AliasUse.UNKNOWN)) {
                 continue;
             }
-            Set<Long> possibleAccounts = listAccounts(changesByAlias.getOrDefault(use.alias(), List.of()), startMicros, use.endMicros());
-            violations.requireThat(possibleAccounts.contains(use.account()), "an alias did not name this account during the request", use, possibleAccounts);
+            Set<Long> possibleAccounts =
+                    listAccounts(changesByAlias.getOrDefault(use.alias(), List.of()), startMicros, use.endMicros());
+            violations.requireThat(
+                    possibleAccounts.contains(use.account()),
+                    "an alias did not name this account during the request",
+                    use,
+                    possibleAccounts);
             if (use.kind() == AliasUse.Kind.PAYMENT) {
                 AliasUse original = originalsByKey.computeIfAbsent(use.key(), _ -> use);
-                violations.requireThat(original.outcome().equals(use.outcome()) && original.account() == use.account(), "a retry has another transfer than its original", use, original);
+                violations.requireThat(
+                        original.outcome().equals(use.outcome()) && original.account() == use.account(),
+                        "a retry has another transfer than its original",
+                        use,
+                        original);
             }
         }
     }

@@ -50,7 +50,7 @@ final class History {
     final List<RunFailure> failures;
     final List<CapMovement> capMovements;
     final List<CapReading> capReadings;
-final List<AliasUse> aliasUses;
+    final List<AliasUse> aliasUses;
     final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
@@ -79,7 +79,7 @@ final List<AliasUse> aliasUses;
         failures = selectEvents(events, RunFailure.class).toList();
         capMovements = selectEvents(events, CapMovement.class).toList();
         capReadings = selectEvents(events, CapReading.class).toList();
-aliasUses = selectEvents(events, AliasUse.class).toList();
+        aliasUses = selectEvents(events, AliasUse.class).toList();
         windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())

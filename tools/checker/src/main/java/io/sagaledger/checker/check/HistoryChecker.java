@@ -18,7 +18,7 @@ public final class HistoryChecker {
             new FaultIsolationCheck(),
             new WindowCheck(),
             new CapCheck(),
-new AliasCheck(),
+            new AliasCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),

@@ -7,7 +7,9 @@ package io.sagaledger.checker.history;
  * @param account the account that the change set, that the lookup showed or that the payment used; 0 for none
  * @param outcome the payment's transfer id, {@link #SUCCEEDED}, {@link #UNKNOWN}, or an error code
  */
-public record AliasUse(Kind kind, String alias, String key, long account, long startMicros, long endMicros, String outcome) implements Event {
+public record AliasUse(
+        Kind kind, String alias, String key, long account, long startMicros, long endMicros, String outcome)
+        implements Event {
     public static final String SUCCEEDED = "succeeded";
     public static final String UNKNOWN = "unknown";
 

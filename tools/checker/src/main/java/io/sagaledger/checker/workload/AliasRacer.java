@@ -1,20 +1,21 @@
 package io.sagaledger.checker.workload;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sagaledger.checker.history.HistoryFile;
-import java.util.stream.LongStream;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import io.sagaledger.checker.history.Micros;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.checker.history.AliasUse;
-import java.util.UUID;
+import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Json;
+import io.sagaledger.checker.history.Micros;
 import java.io.IOException;
-import java.util.Random;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
 /** Moves, deletes and creates one alias while it is being paid, and repeats earlier payments. */
 final class AliasRacer {
     private static final int TARGET_COUNT = 5;
@@ -40,13 +41,18 @@ final class AliasRacer {
     /** That of the last change, or 0. */
     private long account;
 
-    AliasRacer(HttpApi api, HistoryFile history, Random random, Provisioner provisioner) throws IOException, InterruptedException {
+    AliasRacer(HttpApi api, HistoryFile history, Random random, Provisioner provisioner)
+            throws IOException, InterruptedException {
         sender = new LineSender(api, random);
         this.history = history;
         this.random = random;
         String currency = provisioner.createCurrency();
         try (TaskGroup tasks = new TaskGroup(history)) {
-            LongStream.range(firstAccount, firstAccount + TARGET_COUNT + PAYER_COUNT).forEach(id -> tasks.startTask(() -> provisioner.sendRequest("POST", "/v1/accounts", Map.of("id", id, "currency", currency, "opening_balance", OPENING_BALANCE))));
+            LongStream.range(firstAccount, firstAccount + TARGET_COUNT + PAYER_COUNT)
+                    .forEach(id -> tasks.startTask(() -> provisioner.sendRequest(
+                            "POST",
+                            "/v1/accounts",
+                            Map.of("id", id, "currency", currency, "opening_balance", OPENING_BALANCE))));
         }
     }
 
@@ -81,7 +87,9 @@ final class AliasRacer {
     private boolean changeAlias() throws InterruptedException {
         long previousAccount = account;
         account = previousAccount != 0 && random.nextInt(4) == 0 ? 0 : firstAccount + random.nextInt(TARGET_COUNT);
-        ObjectNode line = addAlias(createLine(previousAccount == 0 ? "create_alias" : account == 0 ? "delete_alias" : "update_alias")).put("key", UUID.randomUUID().toString());
+        ObjectNode line = addAlias(createLine(
+                        previousAccount == 0 ? "create_alias" : account == 0 ? "delete_alias" : "update_alias"))
+                .put("key", UUID.randomUUID().toString());
         long startMicros = Micros.readClock();
         JsonNode body = sender.sendLine(account == 0 ? line : line.put("account", account));
         recordUse(AliasUse.Kind.CHANGE, "", account, startMicros, body, AliasUse.SUCCEEDED);
@@ -96,7 +104,10 @@ final class AliasRacer {
     }
 
     private ObjectNode createPayment() {
-        ObjectNode line = createLine("create_transfer").put("key", UUID.randomUUID().toString()).put("payer", firstAccount + TARGET_COUNT + random.nextInt(PAYER_COUNT)).put("amount", 1);
+        ObjectNode line = createLine("create_transfer")
+                .put("key", UUID.randomUUID().toString())
+                .put("payer", firstAccount + TARGET_COUNT + random.nextInt(PAYER_COUNT))
+                .put("amount", 1);
         addAlias(line.putObject("payee_alias"));
         payments.add(line);
         return line;
@@ -105,12 +116,27 @@ final class AliasRacer {
     private void sendPayment(ObjectNode line) throws InterruptedException {
         long startMicros = Micros.readClock();
         JsonNode body = sender.sendLine(line);
-        recordUse(AliasUse.Kind.PAYMENT, line.get("key").asText(), body.path("payee").asLong(), startMicros, body, body.path("id").asText());
+        recordUse(
+                AliasUse.Kind.PAYMENT,
+                line.get("key").asText(),
+                body.path("payee").asLong(),
+                startMicros,
+                body,
+                body.path("id").asText());
     }
 
-    private void recordUse(AliasUse.Kind kind, String key, long usedAccount, long startMicros, JsonNode body, String success) {
-        String outcome = body.isMissingNode() ? AliasUse.UNKNOWN : body.path("code").asText(success);
-        history.appendEvent(new AliasUse(body.has("code") ? AliasUse.Kind.REFUSAL : kind, alias, key, usedAccount, startMicros, Micros.readClock(), outcome));
+    private void recordUse(
+            AliasUse.Kind kind, String key, long usedAccount, long startMicros, JsonNode body, String success) {
+        String outcome =
+                body.isMissingNode() ? AliasUse.UNKNOWN : body.path("code").asText(success);
+        history.appendEvent(new AliasUse(
+                body.has("code") ? AliasUse.Kind.REFUSAL : kind,
+                alias,
+                key,
+                usedAccount,
+                startMicros,
+                Micros.readClock(),
+                outcome));
     }
 
     private ObjectNode addAlias(ObjectNode object) {

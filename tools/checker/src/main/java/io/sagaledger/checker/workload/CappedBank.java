@@ -2,10 +2,7 @@ package io.sagaledger.checker.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sagaledger.checker.history.Call;
-import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.CapMovement;
 import io.sagaledger.checker.history.CapReading;
 import io.sagaledger.checker.history.HistoryFile;

@@ -1,14 +1,15 @@
 package io.sagaledger.checker.workload;
 
-import io.sagaledger.checker.history.Micros;
-import io.sagaledger.checker.history.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sagaledger.checker.history.Call;
-import java.util.Random;
-import java.io.IOException;
-import io.sagaledger.checker.history.Caller;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.Caller;
+import io.sagaledger.checker.history.Json;
+import io.sagaledger.checker.history.Micros;
+import java.io.IOException;
+import java.util.Random;
+
 /** Sends single batch lines as the operator, each attempt to a random node. */
 record LineSender(HttpApi api, Random random) {
     /** Repeats {@code line} until its answer is definite, and returns that body, or a missing node. */
@@ -38,5 +39,4 @@ record LineSender(HttpApi api, Random random) {
             return MissingNode.getInstance();
         }
     }
-
 }

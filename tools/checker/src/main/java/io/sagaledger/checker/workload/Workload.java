@@ -67,11 +67,11 @@ public final class Workload {
                     api, history, new Random(random.nextLong()), setup.selectClosedPayee() + 1, endpoint);
             racer.createAccounts(provisioner);
             var cappedBank = new CappedBank(api, history, new Random(random.nextLong()));
-var aliasRacer = new AliasRacer(api, history, new Random(random.nextLong()), provisioner);
+            var aliasRacer = new AliasRacer(api, history, new Random(random.nextLong()), provisioner);
             readEventsToEnd(followers);
             try (TaskGroup tasks = new TaskGroup(history)) {
                 tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
-tasks.startTask(() -> aliasRacer.runRounds(() -> stopped));
+                tasks.startTask(() -> aliasRacer.runRounds(() -> stopped));
                 tasks.startTask(() -> {
                     cappedBank.sendRequests(() -> stopped);
                     cappedBank.payHeadroom();

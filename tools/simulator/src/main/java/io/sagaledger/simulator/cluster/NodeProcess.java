@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.model.operation.transfer.CreateTransfer;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -20,6 +19,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
@@ -178,10 +178,10 @@ public final class NodeProcess {
 
     /** Does what the gateway does with a parsed request. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-if (request instanceof CreateTransfer transfer && transfer.needsResolution()) {
-submitRow(principal, request, callback);
-return;
-}
+        if (request instanceof CreateTransfer transfer && transfer.needsResolution()) {
+            submitRow(principal, request, callback);
+            return;
+        }
         getWorker(request.getShard(context.topology().sharding()))
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
     }

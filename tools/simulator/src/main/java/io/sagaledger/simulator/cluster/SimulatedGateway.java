@@ -48,7 +48,9 @@ public final class SimulatedGateway {
         if (source == Source.WORKER && request instanceof RowOperation) {
             process.submitRow(principal, request, callback);
         } else if (request instanceof CreateTransfer transfer
-                && !transfer.attestation().isPresent() && transfer.payee() != 0 && !transfer.needsResolution()) {
+                && !transfer.attestation().isPresent()
+                && transfer.payee() != 0
+                && !transfer.needsResolution()) {
             selectAttestation(
                     source,
                     process,

@@ -1,21 +1,22 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.AliasHash;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.alias.CreateAlias;
-import java.util.Set;
-import io.sagaledger.model.AliasHash;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.model.Request;
-import java.util.TreeSet;
-import java.util.HashMap;
 import io.sagaledger.model.operation.alias.GetAlias;
-import java.util.Objects;
-import java.util.Map;
 import io.sagaledger.model.operation.alias.UpdateAlias;
-import java.util.LinkedHashMap;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.simulator.runtime.Invariant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks that each payment and each confirmed lookup used an account that its alias named while it ran. The changes of one alias must be
  * sequential and have keys.
@@ -32,11 +33,18 @@ final class AliasChecker {
         this.operations = operations;
         this.writes = writes;
         for (Operation operation : operations) {
-            if (operation.getRequest() instanceof FencedWrite fenced && fenced.write() instanceof Request.ForAlias write && operation.mayHaveEffect()) {
-                changesByAlias.computeIfAbsent(write.alias(), _ -> new LinkedHashMap<>()).merge(
-                        Objects.requireNonNull(fenced.key()),
-                        new Change(getAccount(write), operation.getStartTime(), operation.getEffectDeadline()),
-                        (first, retry) -> new Change(first.account(), first.startTime(), Math.min(first.acknowledgementTime(), retry.acknowledgementTime())));
+            if (operation.getRequest() instanceof FencedWrite fenced
+                    && fenced.write() instanceof Request.ForAlias write
+                    && operation.mayHaveEffect()) {
+                changesByAlias
+                        .computeIfAbsent(write.alias(), _ -> new LinkedHashMap<>())
+                        .merge(
+                                Objects.requireNonNull(fenced.key()),
+                                new Change(getAccount(write), operation.getStartTime(), operation.getEffectDeadline()),
+                                (first, retry) -> new Change(
+                                        first.account(),
+                                        first.startTime(),
+                                        Math.min(first.acknowledgementTime(), retry.acknowledgementTime())));
             }
         }
     }
@@ -78,6 +86,11 @@ final class AliasChecker {
                 possibleAccounts.add(change.account());
             }
         }
-        Invariant.P15_ALIASES.checkCondition(possibleAccounts.contains(account), "%s has account=%s, expected one of %s", subject, account, possibleAccounts);
+        Invariant.P15_ALIASES.checkCondition(
+                possibleAccounts.contains(account),
+                "%s has account=%s, expected one of %s",
+                subject,
+                account,
+                possibleAccounts);
     }
 }

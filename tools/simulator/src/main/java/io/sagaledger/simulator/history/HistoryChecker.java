@@ -167,7 +167,7 @@ public final class HistoryChecker {
         windows.checkRecoveryMarks();
         windows.checkStamps(ledger, client.awaitAllResponses(), observations, writes);
         new AliasChecker(operations, writes).checkAliases(ledger);
-new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
+        new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new ApprovalChecker(cluster, ledger, writes, participants).checkApprovals();
     }
 

@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -10,6 +9,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -110,8 +110,8 @@ final class ResponseChecker {
             case TRANSFER_NOT_FOUND ->
                 !operation.isWrite() || !operation.getPrincipal().isOperator();
             case ACCOUNT_NOT_FOUND -> !request.confirmed();
-// AliasChecker decides whether the alias should have been found.
-case ALIAS_NOT_FOUND -> request instanceof GetAlias;
+            // AliasChecker decides whether the alias should have been found.
+            case ALIAS_NOT_FOUND -> request instanceof GetAlias;
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;
         };

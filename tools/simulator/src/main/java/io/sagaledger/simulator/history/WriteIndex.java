@@ -109,7 +109,11 @@ final class WriteIndex {
                         refund.original().equals(transfer.refundOf()) && transfer.amount() == refund.amount();
                     case CreateTransfer request ->
                         transfer.kind() == (request.hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
-                                && transfer.attributes().aliases().equals(request.attributes().aliases()) && (request.attributes().aliases().payee() != null || transfer.payee() == request.payee())
+                                && transfer.attributes()
+                                        .aliases()
+                                        .equals(request.attributes().aliases())
+                                && (request.attributes().aliases().payee() != null
+                                        || transfer.payee() == request.payee())
                                 && transfer.metadata()
                                         .equals(request.attributes().metadata())
                                 && transfer.attributes().voidable()

@@ -1,38 +1,39 @@
 package io.sagaledger.simulator.workload;
 
-import java.util.SequencedSet;
-import io.sagaledger.model.operation.cluster.FencedWrite;
-import io.sagaledger.model.operation.account.CreateAccount;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.alias.CreateAlias;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
-import java.util.List;
-import io.sagaledger.replica.machine.Sharding;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.simulator.runtime.Randoms;
-import io.sagaledger.model.Limits;
-import java.util.LinkedHashSet;
-import io.sagaledger.model.PartyAliases;
-import io.sagaledger.model.operation.alias.ResolveAlias;
-import io.sagaledger.model.TransferAttributes;
-import java.util.stream.LongStream;
-import io.sagaledger.simulator.history.RecordingClient;
-import java.util.stream.IntStream;
-import io.sagaledger.model.ResolvedAliases;
-import io.sagaledger.model.AliasType;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.model.operation.alias.DeleteAlias;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import io.sagaledger.simulator.history.Operation;
-import io.sagaledger.model.AliasHash;
-import io.sagaledger.model.Request;
-import java.util.ArrayList;
-import io.sagaledger.simulator.cluster.SimulatedCluster;
-import io.sagaledger.model.operation.alias.GetAlias;
-import io.sagaledger.model.operation.alias.UpdateAlias;
-import io.sagaledger.simulator.runtime.Invariant;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+
+import io.sagaledger.model.AliasHash;
+import io.sagaledger.model.AliasType;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.PartyAliases;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.ResolvedAliases;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.alias.CreateAlias;
+import io.sagaledger.model.operation.alias.DeleteAlias;
+import io.sagaledger.model.operation.alias.GetAlias;
+import io.sagaledger.model.operation.alias.ResolveAlias;
+import io.sagaledger.model.operation.alias.UpdateAlias;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.history.Operation;
+import io.sagaledger.simulator.history.RecordingClient;
+import io.sagaledger.simulator.runtime.Invariant;
+import io.sagaledger.simulator.runtime.Randoms;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves, deletes and creates a few aliases while they are being paid. Some payments have an attestation of any age, because no rule may
@@ -56,7 +57,8 @@ public final class AliasWorkload {
         long account;
 
         /** The latest attempt of the last change. */
-        @Nullable Operation change;
+        @Nullable
+        Operation change;
     }
 
     private final SimulatedCluster cluster;
@@ -64,7 +66,8 @@ public final class AliasWorkload {
     private final WorkloadClient client;
     private final SplittableRandom random;
     private final List<Long> payers;
-    private final List<Long> payees = LongStream.range(FIRST_ACCOUNT, FIRST_ACCOUNT + PAYEE_COUNT).boxed().toList();
+    private final List<Long> payees =
+            LongStream.range(FIRST_ACCOUNT, FIRST_ACCOUNT + PAYEE_COUNT).boxed().toList();
     private final List<Alias> aliases;
     private final List<CreateTransfer> payments = new ArrayList<>();
     private int keyCount;
@@ -75,12 +78,20 @@ public final class AliasWorkload {
         this.random = random;
         client = new WorkloadClient(cluster, recorder, random.split(), _ -> {});
         Sharding sharding = cluster.getTopology().sharding();
-        payers = IntStream.range(0, sharding.shardCount()).mapToObj(shard -> LivenessProbe.findAccountInShard(sharding, shard, FIRST_ACCOUNT + PAYEE_COUNT)).toList();
+        payers = IntStream.range(0, sharding.shardCount())
+                .mapToObj(shard -> LivenessProbe.findAccountInShard(sharding, shard, FIRST_ACCOUNT + PAYEE_COUNT))
+                .toList();
         aliases = Stream.generate(Alias::new).limit(ALIAS_COUNT).toList();
     }
 
     void createAccountsAndStart() {
-        recorder.executeAll(client.chooseNode(), Stream.concat(payers.stream(), payees.stream()).map(account -> new CreateAccount(account, LivenessProbe.CURRENCY, null, OPENING_BALANCE, Limits.NONE)).toList(), Response.Account.class);
+        recorder.executeAll(
+                client.chooseNode(),
+                Stream.concat(payers.stream(), payees.stream())
+                        .map(account ->
+                                new CreateAccount(account, LivenessProbe.CURRENCY, null, OPENING_BALANCE, Limits.NONE))
+                        .toList(),
+                Response.Account.class);
         client.repeatTask(CHANGE_INTERVAL_NANOS, () -> continueChange(Randoms.chooseElement(random, aliases)));
         client.repeatTask(PAYMENT_INTERVAL_NANOS, () -> sendRandomRequest(Randoms.chooseElement(random, aliases)));
     }
@@ -95,7 +106,9 @@ public final class AliasWorkload {
         if (last != null && !last.isDone()) {
             return;
         }
-        FencedWrite attempt = last == null || last.hasResult() ? createChange(alias, random.nextInt(4) == 0) : renewDeadline((FencedWrite) last.getRequest());
+        FencedWrite attempt = last == null || last.hasResult()
+                ? createChange(alias, random.nextInt(4) == 0)
+                : renewDeadline((FencedWrite) last.getRequest());
         alias.change = recorder.submitRequest(client.chooseNode(), Principal.OPERATOR, attempt, operation -> {
             if (operation.hasResult()) {
                 submitRequest(createPayment(alias));
@@ -109,13 +122,17 @@ public final class AliasWorkload {
         long previousAccount = alias.account;
         alias.account = mayDelete && previousAccount != 0 ? 0 : Randoms.chooseElement(random, payees);
         int operatorId = Principal.OPERATOR.participantId();
-        Request.Fenceable write = previousAccount == 0 ? new CreateAlias(alias.hash, alias.account, operatorId)
-                : alias.account == 0 ? new DeleteAlias(alias.hash) : new UpdateAlias(alias.hash, alias.account, operatorId);
+        Request.Fenceable write = previousAccount == 0
+                ? new CreateAlias(alias.hash, alias.account, operatorId)
+                : alias.account == 0
+                        ? new DeleteAlias(alias.hash)
+                        : new UpdateAlias(alias.hash, alias.account, operatorId);
         return renewDeadline(new FencedWrite(write, 0, createKey()));
     }
 
     private FencedWrite renewDeadline(FencedWrite change) {
-        return new FencedWrite(change.write(), cluster.getScheduler().getWallMillis() + FencedWrite.TIMEOUT_MILLIS, change.key());
+        return new FencedWrite(
+                change.write(), cluster.getScheduler().getWallMillis() + FencedWrite.TIMEOUT_MILLIS, change.key());
     }
 
     private void sendRandomRequest(Alias alias) {
@@ -123,22 +140,29 @@ public final class AliasWorkload {
             case 0 -> submitRequest(new GetAlias(alias.hash, true));
             case 1 -> collectAttestation(alias);
             case 2 -> submitWithOldAttestation(alias, random.nextBoolean());
-            case 3 -> submitRequest(payments.isEmpty() ? createPayment(alias) : Randoms.chooseElement(random, payments));
+            case 3 ->
+                submitRequest(payments.isEmpty() ? createPayment(alias) : Randoms.chooseElement(random, payments));
             default -> submitRequest(createPayment(alias));
         }
     }
 
     private void collectAttestation(Alias alias) {
-        client.submitRequest(client.chooseNode(), Principal.OPERATOR, new ResolveAlias(alias.hash, false, false), read -> {
-            if (read.getResponse() instanceof Response.AliasAttestation attestation && attestation.isPresent()) {
-                alias.attestations.add(attestation);
-            }
-        });
+        client.submitRequest(
+                client.chooseNode(), Principal.OPERATOR, new ResolveAlias(alias.hash, false, false), read -> {
+                    if (read.getResponse() instanceof Response.AliasAttestation attestation
+                            && attestation.isPresent()) {
+                        alias.attestations.add(attestation);
+                    }
+                });
     }
 
     private void submitWithOldAttestation(Alias alias, boolean newest) {
         if (!alias.attestations.isEmpty()) {
-            submitRequest(attestPayee(createPayment(alias), newest ? alias.attestations.getLast() : Randoms.chooseElement(random, List.copyOf(alias.attestations))));
+            submitRequest(attestPayee(
+                    createPayment(alias),
+                    newest
+                            ? alias.attestations.getLast()
+                            : Randoms.chooseElement(random, List.copyOf(alias.attestations))));
         }
     }
 
@@ -151,7 +175,8 @@ public final class AliasWorkload {
     }
 
     private CreateTransfer createPayment(Alias alias, long payer) {
-        payments.add(new CreateTransfer(payer, createKey(), 0, 1, TIMEOUT_MILLIS, null, false, true).withOptions(null, TransferAttributes.NONE.withAliases(new PartyAliases(null, alias.hash))));
+        payments.add(new CreateTransfer(payer, createKey(), 0, 1, TIMEOUT_MILLIS, null, false, true)
+                .withOptions(null, TransferAttributes.NONE.withAliases(new PartyAliases(null, alias.hash))));
         return payments.getLast();
     }
 
@@ -169,19 +194,29 @@ public final class AliasWorkload {
      */
     public void checkPayments() {
         for (Alias alias : aliases) {
-            Response found = recorder.executeRequest(client.chooseNode(), new GetAlias(alias.hash, true), Response.class);
+            Response found =
+                    recorder.executeRequest(client.chooseNode(), new GetAlias(alias.hash, true), Response.class);
             long expectedPayee = found instanceof Response.Alias present ? present.account() : 0;
             List<Operation> attempts = new ArrayList<>();
-            alias.attestations.reversed().stream().limit(MAX_PROBED_ATTESTATION_COUNT).forEach(attestation -> payers.forEach(
-                    payer -> attempts.add(recorder.submitRequest(client.chooseNode(), attestPayee(createPayment(alias, payer), attestation)))));
-            List<Response.Transfer> transfers = new ArrayList<>(recorder.executeAll(client.chooseNode(), payers.stream().map(payer -> createPayment(alias, payer)).toList(), Response.Transfer.class));
-            cluster.getScheduler().runUntil(() -> attempts.stream().allMatch(Operation::isDone), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+            alias.attestations.reversed().stream()
+                    .limit(MAX_PROBED_ATTESTATION_COUNT)
+                    .forEach(attestation -> payers.forEach(payer -> attempts.add(recorder.submitRequest(
+                            client.chooseNode(), attestPayee(createPayment(alias, payer), attestation)))));
+            List<Response.Transfer> transfers = new ArrayList<>(recorder.executeAll(
+                    client.chooseNode(),
+                    payers.stream().map(payer -> createPayment(alias, payer)).toList(),
+                    Response.Transfer.class));
+            cluster.getScheduler()
+                    .runUntil(
+                            () -> attempts.stream().allMatch(Operation::isDone),
+                            SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
             for (Operation attempt : attempts) {
                 if (attempt.getResponse() instanceof Response.Transfer transfer) {
                     transfers.add(transfer);
                 }
             }
-            transfers.forEach(transfer -> Invariant.P15_ALIASES.checkCondition(transfer.payee() == expectedPayee, "%s, expected payee=%s", transfer, expectedPayee));
+            transfers.forEach(transfer -> Invariant.P15_ALIASES.checkCondition(
+                    transfer.payee() == expectedPayee, "%s, expected payee=%s", transfer, expectedPayee));
         }
     }
 }

@@ -66,7 +66,7 @@ public final class RandomWorkload {
     private final SplittableRandom random;
     private final WorkloadFixture fixture;
     private final RequestGenerator generator;
-private final AliasWorkload aliases;
+    private final AliasWorkload aliases;
     private final long intervalNanos;
     private final Map<Map.Entry<TransferId, ApprovalRole>, Boolean> lastVerdicts = new HashMap<>();
     private final Set<TransferId> scheduledHolds = new HashSet<>();
@@ -82,7 +82,7 @@ private final AliasWorkload aliases;
         generator = new RequestGenerator(
                 random.split(), fixture, cluster.getTopology().sharding().shardCount());
         intervalNanos = Randoms.generateLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
-aliases = new AliasWorkload(cluster, recorder, random.split());
+        aliases = new AliasWorkload(cluster, recorder, random.split());
     }
 
     /** Creates the participants and accounts, and starts the clients. */
@@ -95,7 +95,7 @@ aliases = new AliasWorkload(cluster, recorder, random.split());
         cluster.getApprovalEndpoint()
                 .addCreditListener(notice -> observers.readEffects(notice.id(), notice.payer(), notice.payee()));
         aliases.createAccountsAndStart();
-setRunning(true);
+        setRunning(true);
         client.repeatTask(intervalNanos, this::submitNextRequest);
         client.repeatTask(SECOND, chain::startBurst);
         client.repeatTask(
@@ -112,9 +112,13 @@ setRunning(true);
 
     /** Suspends or resumes new requests, retries and decisions. */
     public void setRunning(boolean running) {
-        client.setRunning(running); aliases.setRunning(running); }
+        client.setRunning(running);
+        aliases.setRunning(running);
+    }
 
-public AliasWorkload getAliases() { return aliases; }
+    public AliasWorkload getAliases() {
+        return aliases;
+    }
 
     /** Returns how many writes were answered with a completed transfer between two accounts. */
     public int getCompletedCount() {
