@@ -22,7 +22,7 @@ final class LostControlsReport {
         System.out.println(
                 "Recent token revocations, suspensions, freezes, closures, limits and quotas may be lost. Repeat them now.");
         System.out.printf(
-                "The operator and every participant must repeat each freeze, closure and limit that they set since %s.%n",
+                "The operator and every participant must repeat each freeze, closure, limit and change of an alias that they made since %s.%n",
                 recovery.lossStartTime());
         System.out.print(readTokens(configs));
         System.out.println("Run 'sagaledger operator list' to see which operators' tokens are valid.");
