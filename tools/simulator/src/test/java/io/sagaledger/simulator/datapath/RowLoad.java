@@ -2,17 +2,22 @@ package io.sagaledger.simulator.datapath;
 
 import io.sagaledger.codec.RecordQueue;
 import io.sagaledger.model.AccountResponseRow;
+import io.sagaledger.model.AliasHash;
+import io.sagaledger.model.AliasType;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
@@ -47,6 +52,9 @@ final class RowLoad implements ClientSink {
     }
 
     long completedCount;
+
+    /** By account, if payments name their payees by alias. */
+    private AliasHash[] aliases;
 
     private final WorkerCluster cluster;
     private final int accountCount;
@@ -101,6 +109,23 @@ final class RowLoad implements ClientSink {
         }
     }
 
+    /** Gives each account an alias, by which it is paid from now on. */
+    void createAliases() {
+        aliases = new AliasHash[accountCount + 1];
+        List<Request> creations = new ArrayList<>();
+        for (int account = 1; account <= accountCount; account++) {
+            aliases[account] = AliasHash.of(AliasType.IBAN, random.nextLong(), random.nextLong());
+            creations.add(new CreateAlias(
+                    aliases[account],
+                    account,
+                    principals.get(account % PARTICIPANT_COUNT).participantId()));
+            if (creations.size() == MAX_OPEN_CREATION_COUNT || account == accountCount) {
+                executeAll(creations);
+                creations.clear();
+            }
+        }
+    }
+
     private List<MachineResponse> executeAll(List<Request> requests) {
         List<MachineResponse> results = new ArrayList<>();
         for (Request operation : requests) {
@@ -129,7 +154,13 @@ final class RowLoad implements ClientSink {
             var key = new PackedKey(random.nextLong(), random.nextLong(), null);
             submitRow(
                     payer,
-                    new CreateTransfer(payer, key, payee, AMOUNT, 10_000, null, hold, true),
+                    aliases == null
+                            ? new CreateTransfer(payer, key, payee, AMOUNT, 10_000, null, hold, true)
+                            : new CreateTransfer(payer, key, 0, AMOUNT, 10_000, null, hold, true)
+                                    .withOptions(
+                                            null,
+                                            TransferAttributes.NONE.withAliases(
+                                                    new PartyAliases(null, aliases[(int) payee]))),
                     hold ? Expectation.HELD : Expectation.COMPLETED);
         }
         for (int index = 0; index < submittersByWorker.size(); index++) {
