@@ -1,5 +1,6 @@
 package io.sagaledger.cli;
 
+import io.sagaledger.devcluster.Throttle;
 import io.sagaledger.cli.backup.RestoreSource;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
@@ -106,7 +107,7 @@ final class DevCommand {
     @Command(
             name = "fault",
             description = "Apply kill, power-off, stop, restart, pause, resume, wipe, partition, "
-                    + LinkCondition.ACTIONS + " or heal to sites (s2) or nodes (s2n1).")
+                    + Throttle.ACTION + ", " + LinkCondition.ACTIONS + " or heal to sites (s2) or nodes (s2n1).")
     void injectFault(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "ACTION", index = "0") String action,

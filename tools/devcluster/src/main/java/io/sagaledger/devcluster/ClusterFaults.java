@@ -1,5 +1,6 @@
 package io.sagaledger.devcluster;
 
+import java.util.OptionalInt;
 import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.net.URI;
@@ -18,6 +19,11 @@ public final class ClusterFaults {
 
     /** Applies an action of {@code dev fault}. */
     public void injectFault(String action, List<String> targets) throws IOException, InterruptedException {
+        OptionalInt stoppedPercent = Throttle.parseAction(action);
+        if (stoppedPercent.isPresent()) {
+            throttleNodes(targets, stoppedPercent.getAsInt());
+            return;
+        }
         switch (action) {
             case "kill" -> killNodes(targets);
             case "power-off" -> {
@@ -36,8 +42,8 @@ public final class ClusterFaults {
                         targets,
                         LinkCondition.parseAction(action)
                                 .orElseThrow(() -> new IllegalArgumentException(
-                                        "action=%s is not one of kill, power-off, stop, restart, pause, resume, wipe, partition, heal, %s"
-                                                .formatted(action, LinkCondition.ACTIONS))));
+                                        "action=%s is not one of kill, power-off, stop, restart, pause, resume, wipe, partition, heal, %s, %s"
+.formatted(action, Throttle.ACTION, LinkCondition.ACTIONS))));
         }
     }
 
@@ -57,6 +63,12 @@ public final class ClusterFaults {
 
     public void resumeNodes(List<String> targets) throws IOException, InterruptedException {
         JavaProcesses.sendSignal("CONT", cluster.findProcesses(targets));
+    }
+
+    /** Stops the targets for {@code stoppedPercent} of the time, until they exit or get 0. Meanwhile a pause of them does not last. */
+    public void throttleNodes(List<String> targets, int stoppedPercent) throws IOException, InterruptedException {
+        List<Long> processIds = cluster.findProcesses(targets).stream().map(ProcessHandle::pid).toList();
+        updateProxy(LinkProxy.THROTTLE_PATH, new Throttle(processIds, stoppedPercent));
     }
 
     /** Empties the data directories of stopped targets. */

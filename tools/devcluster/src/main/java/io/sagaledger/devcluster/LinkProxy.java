@@ -41,11 +41,12 @@ import java.util.function.Supplier;
 
 /**
  * An HTTP CONNECT proxy and UDP relay on loopback that delays, limits and cuts the links between the nodes of a local cluster. A
- * PUT request replaces the set of cut links, or the links' condition.
+ * PUT request replaces the set of cut links, or the links' condition. The proxy outlives the commands, so it runs the nodes' throttles too.
  */
 public final class LinkProxy implements AutoCloseable {
     static final String CUT_LINKS_PATH = "/cut-links";
     static final String CONDITION_PATH = "/condition";
+    static final String THROTTLE_PATH = "/throttle";
 
     /** A delay starts when the proxy reads the bytes, so polling at intervals can only lengthen it. */
     private static final long STREAM_TICK_NANOS = 500_000;
@@ -57,6 +58,7 @@ public final class LinkProxy implements AutoCloseable {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     private final ProxiedLinks links;
+    private final ProcessThrottler throttler = new ProcessThrottler();
     private final Supplier<Map<Integer, String>> nodesByPeerPort;
     private final EventLoopGroup eventLoops;
     private final Map<EventExecutor, PollingLoop> pollingLoops = new HashMap<>();
@@ -132,6 +134,7 @@ public final class LinkProxy implements AutoCloseable {
 
     @Override
     public void close() {
+        throttler.close();
         EventLoops.shutDownGroup(relayLoops);
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
@@ -177,6 +180,8 @@ public final class LinkProxy implements AutoCloseable {
     private void applyFault(String path, String body) throws IOException {
         if (path.equals(CONDITION_PATH)) {
             links.assignCondition(ClusterFile.MAPPER.readValue(body, LinkCondition.Assignment.class));
+        } else if (path.equals(THROTTLE_PATH)) {
+            throttler.applyThrottle(ClusterFile.MAPPER.readValue(body, Throttle.class));
         } else {
             links.setCutLinks(Set.of(ClusterFile.MAPPER.readValue(body, Link[].class)));
         }

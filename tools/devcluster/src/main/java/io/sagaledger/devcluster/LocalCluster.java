@@ -239,6 +239,7 @@ public final class LocalCluster implements AutoCloseable {
                     .pid());
         }
         getFaults().setCutLinks(Set.of());
+        getFaults().throttleNodes(targets, 0);
         getFaults().resumeNodes(targets);
         launchStoppedNodes(targets);
         waitUntilReady(targets);
