@@ -1,5 +1,6 @@
 package io.sagaledger.consensus;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -101,7 +102,11 @@ final class ConsensusLink {
         return summaries.get(group);
     }
 
-    LinkMonitor getMonitor() {
+    static List<LinkMonitor> listConnectedMonitors(Collection<ConsensusLink> links) {
+return links.stream().filter(ConsensusLink::isConnected).map(ConsensusLink::getMonitor).toList();
+}
+
+LinkMonitor getMonitor() {
         return monitor;
     }
 

@@ -60,9 +60,9 @@ final class ConsensusLinks {
         transportStatus = status;
     }
 
-    void setClusterSaturated(boolean saturated) {
-        degradation.setClusterSaturated(saturated);
-    }
+    StragglerDetector getStragglerDetector() {
+return degradation.getStragglerDetector();
+}
 
     boolean isDialing(int node) {
         return transportStatus.dialingNodes().contains(node);
@@ -139,7 +139,7 @@ final class ConsensusLinks {
     }
 
     private void sendHeartbeat(int node, ConsensusLink link, Collection<RaftReplica> replicas) {
-        Heartbeat heartbeat = link.getMonitor().createHeartbeat(degradation.getQuality(), degradation.isDegraded());
+        Heartbeat heartbeat = link.getMonitor().createHeartbeat(degradation.getQuality(), getStragglerDetector().getRecentDelayMillis(), degradation.isDegraded());
         Frame frame = link.createFrame(
                 config.bootNonce(),
                 summaryVersion,

@@ -362,10 +362,7 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setProcessHealth(health);
     }
 
-    /** Sets whether the load keeps most nodes busy, in which case slow workers do not degrade this node. */
-    public void setClusterSaturated(boolean saturated) {
-        node.links.setClusterSaturated(saturated);
-    }
+    
 
     public void setTransportStatus(TransportStatus status) {
         node.links.setTransportStatus(status);
@@ -474,10 +471,11 @@ public final class ConsensusNode implements ConsensusCommands {
         return node.clusterClock.getStatus();
     }
 
-    /** Returns whether this node gives its groups away, because its network is slow or lossy or it stalled recently. */
-    public boolean isDegraded() {
-        return node.links.isNodeDegraded();
-    }
+    /** Returns whether this node gives its groups away, because it or its network is slow or lossy, or it stalled recently. */
+public boolean isDegraded() { return node.links.isNodeDegraded(); }
+
+/** Returns the delay that this node has reached in most quarters of the last 2 s. */
+public LocalDelay getLocalDelay() { return node.links.getStragglerDetector().getSustainedDelay(); }
 
     /**
      * Returns how long new entries wait for this node's links. The worst site does not count while a majority remains, nor does a peer that is

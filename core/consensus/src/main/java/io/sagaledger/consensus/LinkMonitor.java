@@ -51,13 +51,12 @@ final class LinkMonitor {
         roundTripNanos.recordSample(sampleNanos);
     }
 
-    Heartbeat createHeartbeat(NetworkQuality localQuality, boolean degraded) {
+    Heartbeat createHeartbeat(NetworkQuality localQuality, int delayMillis, boolean degraded) {
         return new Heartbeat(
                 ++sentCount,
                 getInboundLossPermille(),
                 toMillis(inboundBacklogNanos.getValue()),
-                localQuality,
-                degraded);
+                localQuality, delayMillis, degraded);
     }
 
     /** The loss and the backlog are those of the worse direction. */
@@ -65,8 +64,7 @@ final class LinkMonitor {
         return new NetworkQuality(
                 toMillis(roundTripNanos.getValue()),
                 Math.max(getInboundLossPermille(), Math.min(latest.inboundLossPermille(), PERMILLE)),
-                Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()),
-                0);
+                Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
     }
 
     long getInboundBacklogNanos() {
@@ -82,7 +80,11 @@ final class LinkMonitor {
         return latest.senderQuality();
     }
 
-    boolean isPeerDegraded() {
+    int getPeerDelayMillis() {
+ return latest.senderDelayMillis();
+}
+
+ boolean isPeerDegraded() {
         return latest.senderDegraded();
     }
 

@@ -402,9 +402,9 @@ final class RaftReplica {
                 && (recovery != null || !receiver.isCaughtUp() || monitor.isApplyLagging());
     }
 
-    long getApplyLagMillis() {
-        return delivery.getApplyLagMillis();
-    }
+    int takeApplyDelayMillis() { return delivery.takeApplyDelayMillis(); }
+
+boolean isLeader() { return leadership != null; }
 
     RaftState getState() {
         return state;

@@ -31,7 +31,7 @@ class ConsensusLinkTest implements ConsensusClock {
         for (int step = 0; step < 20 * secondCount; step++) {
             nowNanos += Timeouts.HEARTBEAT_NANOS;
             time.readClock();
-            Heartbeat heartbeat = sender.getMonitor().createHeartbeat(NetworkQuality.UNKNOWN, false);
+            Heartbeat heartbeat = sender.getMonitor().createHeartbeat(NetworkQuality.UNKNOWN, 0, false);
             deliverFrame(sender.createFrame(1, 1, heartbeat, null, List.of()));
             queuedFrames.add(sender.createFrame(1, 1, null, null, List.of()));
             if (step % 2 == 0) {

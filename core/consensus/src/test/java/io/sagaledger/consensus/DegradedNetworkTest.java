@@ -220,7 +220,7 @@ class DegradedNetworkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K23", withExceptions = MultipleFailuresError.class)
+    
     void movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly() {
         cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 700;
         cluster.getNode(2).applyDelayMillis = _ -> 100;
@@ -229,8 +229,7 @@ class DegradedNetworkTest {
 
         cluster.runFor(30_000);
 
-        long ownedCount = cluster.countOwnedGroups(SICK_NODE);
-        assertAll(() -> assertThat(ownedCount).isZero());
+        assertThat(cluster.countOwnedGroups(SICK_NODE)).isZero();
     }
 
     @ParameterizedTest
@@ -246,17 +245,12 @@ class DegradedNetworkTest {
     }
 
     @Test
-    void movesGroupsFromTheSlowestNodeOnlyAfterTheClusterIsNoLongerSaturated() {
-        List<Long> terms = getTerms();
-        cluster.getNode(SICK_NODE).consensus.setClusterSaturated(true);
-        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 450;
+    void movesGroupsFromTheSlowestNodeOfASaturatedClusterOnlyAfterTenSeconds() { List<Long> terms = getTerms(); cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 100);
         cluster.startLoad(20, 30_000);
         cluster.runFor(10_000);
         assertThat(getTerms()).isEqualTo(terms);
 
-        cluster.getNode(SICK_NODE).consensus.setClusterSaturated(false);
-
-        assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(12_000);
+        assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(3_000);
     }
 
     @Test

@@ -49,7 +49,7 @@ class FrameFuzzTest {
                         new FrameId(4, 5, 6),
                         7,
                         8,
-                        new Heartbeat(9, 10, 11, new NetworkQuality(12, 14, 13, 15), true),
+                        new Heartbeat(9, 10, 11, new NetworkQuality(12, 14, 13), 15, true),
                         List.of(summary),
                         envelopes)
                 .encode(new ByteWriter());

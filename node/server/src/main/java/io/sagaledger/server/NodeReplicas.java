@@ -156,9 +156,9 @@ final class NodeReplicas {
         Runnable recordCycle = context.watchdog.addThread("consensus");
         threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
-            state.setClusterSaturated(context.admission.isClusterSaturated());
+            
             context.admission.recordLinkDelay(state.getLinkBacklogNanos());
-            context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
+            context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos(), state.getLocalDelay());
             return state.flushFrames();
         });
 
