@@ -1,5 +1,6 @@
 package io.sagaledger.client;
 
+import io.sagaledger.client.admin.ProbeLatency;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,7 +62,8 @@ final class NodeConnection implements AutoCloseable {
     /** An {@link HttpClient} cannot drop its pooled connections, so it is replaced, and closed after its last exchange. */
     private final List<HttpClient> httpClients = new ArrayList<>();
 
-    private @Nullable HttpClient currentHttpClient;
+    private final ProbeLatency latency = new ProbeLatency();
+private @Nullable HttpClient currentHttpClient;
     private boolean closed;
     private long tickCount;
     private volatile boolean ready = true;
@@ -77,7 +79,11 @@ final class NodeConnection implements AutoCloseable {
         return ready;
     }
 
-    boolean isProbing() {
+    ProbeLatency getLatency() { return latency; }
+
+boolean hasMonitoredRequests() { return openExchanges.stream().anyMatch(Exchange::isMonitored); }
+
+boolean isProbing() {
         return probing;
     }
 
@@ -233,8 +239,8 @@ final class NodeConnection implements AutoCloseable {
                 .version(ApiUrls.usesTls(baseUrl) ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1);
     }
 
-    /** Must be called every {@link #TICK_MILLIS}, by one thread. */
-    void checkHealth(BooleanSupplier isAnyNodeReady) {
+    /** Must be called every {@link #TICK_MILLIS}, by one thread. With {@code measuresLatency}, a ready node is probed even without requests. */
+void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
         for (Exchange exchange : openExchanges) {
             long idleMillis = exchange.addIdleTime(TICK_MILLIS);
             if (exchange.isFailoverDue()) {
@@ -246,7 +252,7 @@ final class NodeConnection implements AutoCloseable {
         }
         closeUnusedHttpClients();
         if (++tickCount % PROBE_INTERVAL_TICKS == 0
-                && !(ready && openExchanges.stream().noneMatch(Exchange::isMonitored))) {
+                && (!ready || measuresLatency || hasMonitoredRequests())) {
             probeReadiness(isAnyNodeReady);
         }
     }
@@ -290,13 +296,15 @@ final class NodeConnection implements AutoCloseable {
         NodeAddresses.Target target = addresses.getTarget();
         HttpRequest request =
                 createRequest(target, "/readyz").timeout(PROBE_TIMEOUT).build();
-        var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        long startNanos = System.nanoTime();
+var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 // The request's timeout ends at the response head.
                 .orTimeout(2 * PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .whenCompleteAsync(
                         (response, failure) -> {
                             ready = failure == null && response.statusCode() == 200;
-                            if (failure != null) {
+if (ready) { latency.recordSample(System.nanoTime() - startNanos); }
+if (failure != null) {
                                 if (!(failure.getCause() instanceof ConnectException)) {
                                     retireHttpClient(http);
                                 }

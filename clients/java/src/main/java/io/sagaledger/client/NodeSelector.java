@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the first ready node. When that one fails, its neighbors in the list often have the same fault, and each would cost another
+ * Selects the first ready node, unless it has become much slower than one of the next. When that one fails, its neighbors in the list often have the same fault, and each would cost another
  * timeout. So the nodes are probed in quick succession, and requests wait for the first answer. A new client starts with such a search,
  * which is shorter than the timeout of a request. Thread-safe.
  */
@@ -18,7 +18,10 @@ final class NodeSelector {
     /** All probes start within this many ticks, and the search ends after twice as many. */
     private static final int PROBE_TICKS = 10;
 
-    private final List<NodeConnection> nodes;
+    /** Bounds the probes of a client whose own pauses make every node look slow. */
+private static final int MAX_COMPARED_NODES = 3;
+
+private final List<NodeConnection> nodes;
     /** The nodes that the search has not probed yet, and those that it has, in order of preference. */
     private final Queue<NodeConnection> candidates = new ArrayDeque<>();
 
@@ -41,7 +44,8 @@ final class NodeSelector {
 
     /** Must be called every {@link NodeConnection#TICK_MILLIS}, by one thread. */
     void checkHealth() {
-        nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady));
+        List<NodeConnection> compared = nodes.stream().anyMatch(NodeConnection::hasMonitoredRequests) ? listComparedNodes() : List.of();
+nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady, compared.contains(node)));
         continueSearch();
     }
 
@@ -56,7 +60,7 @@ final class NodeSelector {
             return search;
         }
         if (exclusiveTickCount == 0 && (selected == null || selected.isReady() || !isAnyNodeReady())) {
-            selected = findReadyNode(nodes).orElse(null);
+            selected = listComparedNodes().stream().reduce(NodeSelector::selectFasterNode).orElse(null);
             return CompletableFuture.completedFuture(selected == null ? drawNode() : selected);
         }
         var started = new CompletableFuture<NodeConnection>();
@@ -99,7 +103,22 @@ final class NodeSelector {
         probedNodes.clear();
     }
 
-    private NodeConnection drawNode() {
+    /** Returns the first ready nodes, up to one whose latency is not elevated. */
+private List<NodeConnection> listComparedNodes() {
+List<NodeConnection> compared = new ArrayList<>();
+for (NodeConnection node : nodes) {
+if (node.isReady()) {
+compared.add(node);
+if (!node.getLatency().isElevated() || compared.size() == MAX_COMPARED_NODES) { break; }
+} }
+return compared;
+}
+
+private static NodeConnection selectFasterNode(NodeConnection preferred, NodeConnection other) {
+return preferred.getLatency().exceedsReference(other.getLatency().getHighNanos()) ? other : preferred;
+}
+
+private NodeConnection drawNode() {
         return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     }
 

@@ -98,7 +98,9 @@ return degradation.getStragglerDetector();
         return degradation.isDegraded();
     }
 
-    long getOverloadNanos() {
+    boolean needsBypass() { return degradation.needsBypass(); }
+
+long getOverloadNanos() {
         return overloadNanos;
     }
 

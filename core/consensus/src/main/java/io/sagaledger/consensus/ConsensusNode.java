@@ -221,7 +221,7 @@ public final class ConsensusNode implements ConsensusCommands {
     /** Returns whether no timeout can expire before the next steady tick, and no election, transfer or catch-up is in progress. */
     private boolean isSteady() {
         return node.time.hasElapsed(node.unsteadyNanos, Timeouts.RETRY_NANOS)
-                && node.getHealth() == Health.HEALTHY
+                && node.getHealth().isSteady()
                 && node.links.areAllSteady();
     }
 
@@ -473,6 +473,9 @@ public final class ConsensusNode implements ConsensusCommands {
 
     /** Returns whether this node gives its groups away, because it or its network is slow or lossy, or it stalled recently. */
 public boolean isDegraded() { return node.links.isNodeDegraded(); }
+
+/** Returns whether input has waited much longer in this node than in its peers within the last 10 s. */
+public boolean isStraggler() { return node.links.getStragglerDetector().wasSlowRecently(); }
 
 /** Returns the delay that this node has reached in most quarters of the last 2 s. */
 public LocalDelay getLocalDelay() { return node.links.getStragglerDetector().getSustainedDelay(); }

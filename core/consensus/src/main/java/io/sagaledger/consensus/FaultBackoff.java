@@ -28,7 +28,9 @@ final class FaultBackoff {
         endNanos = faultNanos + durationNanos;
     }
 
-    void endNow() {
+    long getFaultNanos() { return faultNanos; }
+
+void endNow() {
         endNanos = Math.min(endNanos, time.getNanos());
     }
 

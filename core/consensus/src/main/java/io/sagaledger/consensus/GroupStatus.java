@@ -9,6 +9,8 @@ package io.sagaledger.consensus;
  * @param hasQuorum whether this node receives frames from a majority or from a live leader
  * @param connectedSiteMask a bit for this site, and for each one with which it exchanges frames in both directions
  * @param servingSiteMask those of {@code connectedSiteMask} whose replica {@linkplain Health#canServe serves}
+ * @param degradedSiteMask a bit for each other site whose node is degraded
+ * @param bypassed whether routers should prefer another site's replica. A straggler whose delay is less than that detour is not bypassed.
  */
 public record GroupStatus(
         long term,
@@ -18,10 +20,10 @@ public record GroupStatus(
         long commitIndex,
         Health health,
         int connectedSiteMask,
-        int servingSiteMask) {
+        int servingSiteMask, int degradedSiteMask, boolean bypassed) {
     /** The status of a replica that consensus has not started yet. */
     public static final GroupStatus INITIAL =
-            new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, 0, Health.RECOVERING, 0, 0);
+            new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, 0, Health.RECOVERING, 0, 0, 0, true);
 
     public boolean recovering() {
         return health == Health.RECOVERING;
@@ -32,6 +34,6 @@ public record GroupStatus(
         long expiryNanos =
                 latest.term == term && latest.leaderNode == leaderNode ? latest.leaseExpiryNanos : Long.MIN_VALUE;
         return new GroupStatus(
-                term, leaderNode, expiryNanos, hasQuorum, commitIndex, health, connectedSiteMask, servingSiteMask);
+                term, leaderNode, expiryNanos, hasQuorum, commitIndex, health, connectedSiteMask, servingSiteMask, degradedSiteMask, bypassed);
     }
 }

@@ -290,11 +290,11 @@ final class RaftReplica {
         }
     }
 
-    /** Returns whether all five replicas are healthy, and this one has a leader that is not transferring the group. */
+    /** Returns whether all five replicas are steady, and this one has a leader that is not about to transfer the group. */
     private boolean isSteady() {
-        return getSummary().health() == Health.HEALTHY
-                && Integer.bitCount(state.members.getSiteMask(peer -> peer == Health.HEALTHY)) == SITE_COUNT - 1
-                && (leadership == null ? followerLease.hasConnectedLeader() : !leadership.isTransferring());
+        Health health = getSummary().health();
+return health.isSteady() && Integer.bitCount(state.members.getSiteMask(Health::isSteady)) == SITE_COUNT - 1
+                && (leadership == null ? followerLease.hasConnectedLeader() : health == Health.HEALTHY && !leadership.isTransferring());
     }
 
     void flushOutput() {

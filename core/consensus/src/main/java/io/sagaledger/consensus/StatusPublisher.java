@@ -64,7 +64,9 @@ final class StatusPublisher {
                 state.getCommitIndex(),
                 health,
                 state.members.getSiteMask(_ -> true) | localSiteMask,
-                state.members.getSiteMask(Health::canServe) | (health.canServe() ? localSiteMask : 0));
+                state.members.getSiteMask(Health::canServe) | (health.canServe() ? localSiteMask : 0),
+state.members.getDegradedSiteMask(),
+!health.canServe() || state.node.links.needsBypass());
     }
 
     /** Returns whether the summary is current, apart from the health and the connections, which change with time. */
@@ -98,7 +100,7 @@ final class StatusPublisher {
                 || previous.health() != current.health()
                 || previous.connectedSiteMask() != current.connectedSiteMask()
                 || previous.servingSiteMask() != current.servingSiteMask()
-                || current.leaseExpiryNanos() < previous.leaseExpiryNanos()
+                || previous.degradedSiteMask() != current.degradedSiteMask() || previous.bypassed() != current.bypassed() || current.leaseExpiryNanos() < previous.leaseExpiryNanos()
                 || current.leaseExpiryNanos() >= previous.leaseExpiryNanos() + MIN_RENEWAL_NANOS;
     }
 }

@@ -128,7 +128,10 @@ private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
         return new LocalDelay(pauses.getSustainedMillis(), delays.getSustainedMillis());
     }
 
-    boolean isStraggler() {
+    /** Like {@link #isStraggler}, without the longer backoff of a recurring fault. */
+boolean wasSlowRecently() { return backoff.isActive() && !time.hasElapsed(backoff.getFaultNanos(), FaultBackoff.MIN_NANOS); }
+
+boolean isStraggler() {
         return backoff.isActive();
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Function;
  *
  * @param ownerSite the site index of the owner, or -1 if it is unknown
  * @param lag committed entries that the replica has not applied
+ * @param healthy whether it serves, and its node is neither slow nor drained
  * @param servingSiteMask a bit for each site whose replica serves and is connected to this one
  * @param maxSupportedFeatureLevel that of the replica's node
  */
@@ -21,7 +22,7 @@ public record ShardStatus(
         boolean lease,
         long lag,
         boolean recovering,
-        boolean serving,
+        boolean serving, boolean healthy,
         int servingSiteMask,
         int featureLevel,
         int maxSupportedFeatureLevel,
@@ -36,6 +37,7 @@ public record ShardStatus(
         writer.writeVarLong(lag);
         writer.writeBoolean(recovering);
         writer.writeBoolean(serving);
+writer.writeBoolean(healthy);
         writer.writeVarLong(servingSiteMask);
         writer.writeVarLong(featureLevel);
         writer.writeVarLong(maxSupportedFeatureLevel);
@@ -50,8 +52,7 @@ public record ShardStatus(
                 reader.readVarLong(),
                 reader.readBoolean(),
                 reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
+                reader.readBoolean(), reader.readBoolean(), reader.readBoolean(),
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarInt(),

@@ -281,7 +281,7 @@ class FeatureLevelTest {
 
     private ShardHost startOwner(FeatureLevelConfig levels) {
         ShardHost host = startReplica(levels);
-        host.onStatusChanged(0, new GroupStatus(1, 0, Long.MAX_VALUE, true, 0, Health.HEALTHY, 31, 31));
+        host.onStatusChanged(0, new GroupStatus(1, 0, Long.MAX_VALUE, true, 0, Health.HEALTHY, 31, 31, 0, false));
         applyEntry(host, "");
         return host;
     }

@@ -323,9 +323,7 @@ class FakeBackend implements Backend {
                 4,
                 true,
                 0,
-                false,
-                true,
-                31,
+                false, true, true, 31,
                 2,
                 2,
                 new SagaStatistics(1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 0, 0, 0, 0, 0));

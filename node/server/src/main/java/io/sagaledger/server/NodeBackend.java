@@ -98,7 +98,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public boolean isReady() {
-        return !requests.isStopping() && health.isReady();
+        return !requests.isStopping() && health.isReady() && !health.shouldShedClients();
     }
 
     @Override

@@ -24,7 +24,7 @@ final class ReplicaTable implements LocalReplicas {
     /** The router tests these for every call, which must not read every replica. */
     private final BitSet quorumShards = new BitSet();
 
-    private final BitSet undegradedShards = new BitSet();
+    private final BitSet unbypassedShards = new BitSet();
     private final BitSet stationaryShards = new BitSet();
 
     ReplicaTable(int groupCount, ReplyDispatcher replies) {
@@ -44,7 +44,7 @@ final class ReplicaTable implements LocalReplicas {
             replicasByShard[shard] = null;
             replicas.remove(replica);
             quorumShards.clear(shard);
-            undegradedShards.clear(shard);
+            unbypassedShards.clear(shard);
             stationaryShards.clear(shard);
             replica.close();
         }
@@ -96,7 +96,7 @@ final class ReplicaTable implements LocalReplicas {
         ShardReplica replica = findReplica(shard);
         if (replica != null) {
             quorumShards.set(shard, status.hasQuorum());
-            undegradedShards.set(shard, status.health().compareTo(Health.DEGRADED) < 0);
+            unbypassedShards.set(shard, !status.bypassed());
             replica.onStatusChanged(status);
         }
     }
@@ -113,7 +113,7 @@ final class ReplicaTable implements LocalReplicas {
     }
 
     @Override
-    public boolean isDegraded() {
-        return undegradedShards.isEmpty() && !replicas.isEmpty();
+    public boolean isBypassed() {
+        return unbypassedShards.isEmpty() && !replicas.isEmpty();
     }
 }

@@ -259,7 +259,7 @@ public final class ShardHost implements ConsensusListener {
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
         switch (type) {
-            case PING -> link.onPing(replicas.isDegraded());
+            case PING -> link.onPing(replicas.isBypassed());
             case PONG ->
                 link.onPong(
                         message.readVarLong(), message.readVarLong(), message.hasRemaining() && message.readBoolean());

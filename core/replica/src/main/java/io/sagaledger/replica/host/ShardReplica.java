@@ -1,5 +1,6 @@
 package io.sagaledger.replica.host;
 
+import io.sagaledger.consensus.Health;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
@@ -245,8 +246,7 @@ final class ShardReplica implements ReplicaView {
                 lease,
                 Math.max(0, status.commitIndex() - position.index()),
                 status.recovering() || installing,
-                serving,
-                status.servingSiteMask(),
+                serving, serving && status.health() == Health.HEALTHY, status.servingSiteMask(),
                 releasedStatus == null ? getMachine().getFeatureLevel() : releasedStatus.featureLevel(),
                 context.getConfig().featureLevels().maxSupportedLevel(),
                 releasedStatus == null ? getMachine().getStatistics() : releasedStatus.statistics());

@@ -17,6 +17,6 @@ public interface LocalReplicas {
     /** Returns whether a replica serves, which shows that this node reaches a majority. */
     boolean hasServingReplica();
 
-    /** Returns whether the worker has replicas, and each of them is degraded or in a worse state. */
-    boolean isDegraded();
+    /** Returns whether the worker has replicas, and each of them is bypassed. */
+    boolean isBypassed();
 }

@@ -279,27 +279,27 @@ public final class Router {
         routed.startFailoverTimeout();
     }
 
-    /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Degraded nodes come last. */
+    /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Bypassed nodes come last. */
     private int selectSite(int shard, boolean isLocalRead, int triedSiteMask, long maxBackoffUntilNanos) {
-        int degradedSite = NodeIds.NONE;
+        int bypassedSite = NodeIds.NONE;
         for (int site : sitesByDistance) {
             if ((triedSiteMask & (1 << site)) == 0
                     && context.getNowNanos() >= Math.min(backoffUntilNanos[shard][site], maxBackoffUntilNanos)) {
                 if (isLocalRead || !shouldAvoidSite(shard, site)) {
                     return site;
                 }
-                degradedSite = degradedSite == NodeIds.NONE ? site : degradedSite;
+                bypassedSite = bypassedSite == NodeIds.NONE ? site : bypassedSite;
             }
         }
-        return degradedSite;
+        return bypassedSite;
     }
 
-    /** If this node is degraded too, the cause is probably the links to the other sites. */
+    /** If this node is bypassed too, the cause is probably the links to the other sites. */
     private boolean shouldAvoidSite(int shard, int site) {
         int node = context.getTopology().getNode(shard, site);
         return node != context.getConfig().node()
-                && context.getLinkToReplica(node, shard).isPeerDegraded()
-                && !replicas.isDegraded();
+                && context.getLinkToReplica(node, shard).isPeerBypassed()
+                && !replicas.isBypassed();
     }
 
     /** A call across its attempts. */

@@ -51,8 +51,8 @@ public final class PeerLink {
 
     private int timedPingCount;
     private boolean delayed;
-    private boolean peerDegraded;
-    private boolean reportedDegraded;
+    private boolean peerBypassed;
+    private boolean reportedBypassed;
 
     PeerLink(HostContext context, int index, int node, int worker) {
         this.index = index;
@@ -96,9 +96,9 @@ public final class PeerLink {
                 && NodeIds.getSite(node) != context.getSite();
     }
 
-    /** Returns whether the peer's latest response to a ping said that its node is degraded. */
-    public boolean isPeerDegraded() {
-        return peerDegraded;
+    /** Returns whether the peer's latest response to a ping said that its node is bypassed. */
+    public boolean isPeerBypassed() {
+        return peerBypassed;
     }
 
     /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
@@ -175,18 +175,18 @@ public final class PeerLink {
         return true;
     }
 
-    public void onPing(boolean degraded) {
-        reportedDegraded = degraded;
+    public void onPing(boolean bypassed) {
+        reportedBypassed = bypassed;
         ByteWriter pong = beginMessage(MessageType.PONG, 0);
         pong.writeVarLong(lastLostFrameNumber);
         pong.writeVarLong(highestFrameNumber);
-        if (degraded) {
+        if (bypassed) {
             pong.writeBoolean(true);
         }
     }
 
-    public void onPong(long lostFrameNumber, long receivedFrameNumber, boolean degraded) {
-        peerDegraded = degraded;
+    public void onPong(long lostFrameNumber, long receivedFrameNumber, boolean bypassed) {
+        peerBypassed = bypassed;
         pongExpiryNanos = context.getNowNanos() + RECENT_PONG_NANOS;
         confirmedFrameNumber = receivedFrameNumber;
         if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
@@ -238,9 +238,9 @@ public final class PeerLink {
             interruptionCount++;
             // The peer pings only while it awaits something, so it would learn of the loss with its next call, and
             // interrupt that.
-            onPing(reportedDegraded);
+            onPing(reportedBypassed);
         }
-        if (!isTimely() || peerDegraded || !isFrameConfirmed(awaitedFrameNumber)) {
+        if (!isTimely() || peerBypassed || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();
         }
     }

@@ -63,7 +63,7 @@ class WriteForwarderTest {
 
     private WriteForwarder createForwarder(Health health, boolean owner) {
         ReplicaView replica = Stubs.createStub(ReplicaView.class, (method, _) -> switch (method) {
-            case "getGroupStatus" -> new GroupStatus(1, 0, Long.MIN_VALUE, true, 0, health, -1, -1);
+            case "getGroupStatus" -> new GroupStatus(1, 0, Long.MIN_VALUE, true, 0, health, -1, -1, 0, false);
             case "isOwner" -> owner;
             case "isServing" -> true;
             default -> null;

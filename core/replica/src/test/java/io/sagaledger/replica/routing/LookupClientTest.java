@@ -129,7 +129,7 @@ class LookupClientTest implements LocalReplicas, WriteLookup, ClientSink {
     }
 
     @Override
-    public boolean isDegraded() {
+    public boolean isBypassed() {
         return false;
     }
 

@@ -275,7 +275,7 @@ class RouterTest implements LocalReplicas {
     }
 
     @Override
-    public boolean isDegraded() {
+    public boolean isBypassed() {
         return false;
     }
 }

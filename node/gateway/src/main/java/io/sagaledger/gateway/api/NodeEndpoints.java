@@ -30,7 +30,7 @@ final class NodeEndpoints {
     private static final HttpReply NOT_READY = HttpReply.ofProblem(
             503,
             "not_ready",
-            "this node is drained, stopping, behind or without a majority, or its certificate has expired");
+            "this node is drained, stopping, behind, slower than others of its site or without a majority, or its certificate has expired");
     private static final HttpReply NOT_CAUGHT_UP =
             HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
     private static final HttpReply OPENAPI_FILE = HttpReply.ofContent("application/yaml", readOpenApiFile());
@@ -76,10 +76,9 @@ final class NodeEndpoints {
         if (!caughtUp.equals("true") && !caughtUp.equals("false")) {
             return HttpReply.ofProblem(ErrorCode.INVALID_REQUEST, "caught_up must be true or false");
         }
-        if (!backend.isReady()) {
-            return NOT_READY;
-        }
-        return caughtUp.equals("true") && !backend.isCaughtUp() ? NOT_CAUGHT_UP : PROBE_PASSED;
+        // A slow node is not ready, but it is caught up, and must not block a rolling restart.
+if (caughtUp.equals("true") ? backend.isCaughtUp() : backend.isReady()) { return PROBE_PASSED; }
+return backend.isReady() ? NOT_CAUGHT_UP : NOT_READY;
     }
 
     /** Formatting the series of thousands of participants would delay the payments on this event loop. */

@@ -39,7 +39,8 @@ public final class HealthMonitor {
     private final Poller<List<ShardStatus>> replicas = new Poller<>(List.of(), this::queryReplicas);
     private final Poller<Boolean> anyGroupHasQuorum = new Poller<>(false, this::queryAnyGroupQuorum);
     private final Poller<Boolean> settingsCurrent = new Poller<>(false, this::refreshSettings);
-    private final Readiness readiness = new Readiness(System.nanoTime());
+    private final Poller<Boolean> straggler = new Poller<>(false, this::queryStraggler);
+private final Readiness readiness = new Readiness(System.nanoTime());
 
     private final Readiness catchUp = new Readiness(System.nanoTime());
     private final StartupGate startup = new StartupGate();
@@ -77,7 +78,7 @@ public final class HealthMonitor {
             requests.setStalled(polledHealth == Health.THREAD_STALLED);
             threads.consensus.postTask(consensus -> consensus.setProcessHealth(polledHealth));
         }
-        List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent)
+        List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent, straggler)
                 .forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
         shards.pollShards();
@@ -137,7 +138,10 @@ public final class HealthMonitor {
                 && (tls == null || !tls.hasExpiredCertificate());
     }
 
-    /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
+    /** Returns whether this node is slow, while enough others of its site are not. */
+public boolean shouldShedClients() { return straggler.getLatestResult() && shards.isHalfOfSiteHealthy(); }
+
+/** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
     public boolean isCaughtUp() {
         return isReady()
                 && processHealth == Health.HEALTHY
@@ -211,7 +215,9 @@ public final class HealthMonitor {
         return threads.consensus.postQuery(ConsensusNode::getHealth);
     }
 
-    private CompletableFuture<Boolean> queryAnyGroupQuorum() {
+    private CompletableFuture<Boolean> queryStraggler() { return threads.consensus.postQuery(ConsensusNode::isStraggler); }
+
+private CompletableFuture<Boolean> queryAnyGroupQuorum() {
         return threads.consensus.postQuery(consensus -> consensus.getMetrics().isEmpty()
                 || consensus.getMetrics().stream()
                         .anyMatch(group -> group.status().hasQuorum() || isMoving(group.group())));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Where a bank sends its requests.
  *
  * @param siteIndex the site that gets them while it is healthy
- * @param nodes the first ready one gets all requests, which keeps a small bank's connections few; empty to use every node of the site
+ * @param nodes the first ready one, or a faster one of its site, gets all requests, which keeps a small bank's connections few; empty to use every node of the site
  * @param maxConnectionCount the size of the bank's HTTP/1.1 pool for one node. Further requests wait for a connection.
  */
 public record Affinity(int siteIndex, List<Node> nodes, int maxConnectionCount) {
@@ -19,11 +19,12 @@ public record Affinity(int siteIndex, List<Node> nodes, int maxConnectionCount) 
 
     /** Returns null if no node outside {@code excludedSiteIndex} is ready. */
     public @Nullable Node findReadyNode(NodeHealth health, int excludedSiteIndex) {
-        for (Node node : nodes) {
-            if (node.siteIndex() != excludedSiteIndex && health.isReady(node)) {
-                return node;
-            }
-        }
-        return null;
+        Node firstReady = null;
+for (Node node : nodes) {
+if (node.siteIndex() != excludedSiteIndex && health.isReady(node)) {
+firstReady = firstReady == null ? node : firstReady;
+if (node.siteIndex() == firstReady.siteIndex() && health.isFast(node)) { return node; }
+} }
+return firstReady;
     }
 }

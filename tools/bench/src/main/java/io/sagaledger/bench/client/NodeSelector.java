@@ -61,8 +61,7 @@ final class NodeSelector {
         Node best = currentNodeBySite[siteIndex];
         if (best == null) {
             best = advanceNode(siteIndex);
-            for (int count = 1; count < sites.get(siteIndex).size() && !health.isReady(best); count++) {
-                Node candidate = advanceNode(siteIndex);
+            for (int count = 1; count < sites.get(siteIndex).size() && !health.isFast(best); count++) { Node candidate = advanceNode(siteIndex);
                 best = health.isHealthier(candidate, best) ? candidate : best;
             }
             currentNodeBySite[siteIndex] = best;
@@ -70,13 +69,13 @@ final class NodeSelector {
         return best;
     }
 
-    /** Returns the node in the site of {@code selected} that hosts the shard of {@code request}, if it is known and ready. */
+    /** Returns the node in the site of {@code selected} that hosts the shard of {@code request}, if it is known and fast. */
     Node preferReplica(Node selected, ApiRequest request) {
         if (shards == null || request.getRoutingAccount() == ApiRequest.NO_ACCOUNT) {
             return selected;
         }
         Node replica = shards.getReplica(selected.siteIndex(), request.getRoutingAccount());
-        return health.isReady(replica) ? replica : selected;
+        return health.isFast(replica) ? replica : selected;
     }
 
     private Node selectNodeInNextSite(int excludedSiteIndex) {

@@ -96,7 +96,7 @@ final class SchemeDriver implements Scenario.Driver {
                                     config.currency(),
                                     new InetSocketAddress(address.getAddress(), port)));
         }
-        environment.clients().health().startHealthChecks();
+        environment.clients().health().enableHealthChecks();
         openStreams();
     }
 

@@ -81,7 +81,7 @@ final class WorkerCluster implements AutoCloseable {
                     shard, worker.storage.openShard(shard, worker.inbox::add, () -> topology.members()[shard]));
             long leaseExpiryNanos = node == leader ? Long.MAX_VALUE : Long.MIN_VALUE;
             worker.host.onStatusChanged(
-                    shard, new GroupStatus(TERM, leader, leaseExpiryNanos, true, 1, Health.HEALTHY, 31, 31));
+                    shard, new GroupStatus(TERM, leader, leaseExpiryNanos, true, 1, Health.HEALTHY, 31, 31, 0, false));
         }
         appendEntry(shard, new byte[0]);
     }
