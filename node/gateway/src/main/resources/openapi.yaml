@@ -1437,7 +1437,7 @@ paths:
       parameters:
         - name: caught_up
           in: query
-          description: Also require that every replica of the node is current and that it reaches every shard.
+          description: Also require that every replica of the node is current and that it reaches every shard, but accept a slow node.
           schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/Probe'}

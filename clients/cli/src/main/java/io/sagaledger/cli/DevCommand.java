@@ -1,6 +1,5 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.devcluster.Throttle;
 import io.sagaledger.cli.backup.RestoreSource;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
@@ -9,6 +8,7 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.LocalMembership;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.devcluster.NodeCache;
+import io.sagaledger.devcluster.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -106,8 +106,8 @@ final class DevCommand {
 
     @Command(
             name = "fault",
-            description = "Apply kill, power-off, stop, restart, pause, resume, wipe, partition, "
-                    + Throttle.ACTION + ", " + LinkCondition.ACTIONS + " or heal to sites (s2) or nodes (s2n1).")
+            description = "Apply kill, power-off, stop, restart, pause, resume, wipe, partition, " + Throttle.ACTION
+                    + ", " + LinkCondition.ACTIONS + " or heal to sites (s2) or nodes (s2n1).")
     void injectFault(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "ACTION", index = "0") String action,

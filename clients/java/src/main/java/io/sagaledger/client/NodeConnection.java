@@ -1,7 +1,7 @@
 package io.sagaledger.client;
 
-import io.sagaledger.client.admin.ProbeLatency;
 import com.fasterxml.jackson.core.JsonParser;
+import io.sagaledger.client.admin.ProbeLatency;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -63,7 +63,7 @@ final class NodeConnection implements AutoCloseable {
     private final List<HttpClient> httpClients = new ArrayList<>();
 
     private final ProbeLatency latency = new ProbeLatency();
-private @Nullable HttpClient currentHttpClient;
+    private @Nullable HttpClient currentHttpClient;
     private boolean closed;
     private long tickCount;
     private volatile boolean ready = true;
@@ -79,11 +79,15 @@ private @Nullable HttpClient currentHttpClient;
         return ready;
     }
 
-    ProbeLatency getLatency() { return latency; }
+    ProbeLatency getLatency() {
+        return latency;
+    }
 
-boolean hasMonitoredRequests() { return openExchanges.stream().anyMatch(Exchange::isMonitored); }
+    boolean hasMonitoredRequests() {
+        return openExchanges.stream().anyMatch(Exchange::isMonitored);
+    }
 
-boolean isProbing() {
+    boolean isProbing() {
         return probing;
     }
 
@@ -240,7 +244,7 @@ boolean isProbing() {
     }
 
     /** Must be called every {@link #TICK_MILLIS}, by one thread. With {@code measuresLatency}, a ready node is probed even without requests. */
-void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
+    void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
         for (Exchange exchange : openExchanges) {
             long idleMillis = exchange.addIdleTime(TICK_MILLIS);
             if (exchange.isFailoverDue()) {
@@ -251,8 +255,7 @@ void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
             }
         }
         closeUnusedHttpClients();
-        if (++tickCount % PROBE_INTERVAL_TICKS == 0
-                && (!ready || measuresLatency || hasMonitoredRequests())) {
+        if (++tickCount % PROBE_INTERVAL_TICKS == 0 && (!ready || measuresLatency || hasMonitoredRequests())) {
             probeReadiness(isAnyNodeReady);
         }
     }
@@ -297,14 +300,16 @@ void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
         HttpRequest request =
                 createRequest(target, "/readyz").timeout(PROBE_TIMEOUT).build();
         long startNanos = System.nanoTime();
-var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 // The request's timeout ends at the response head.
                 .orTimeout(2 * PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .whenCompleteAsync(
                         (response, failure) -> {
                             ready = failure == null && response.statusCode() == 200;
-if (ready) { latency.recordSample(System.nanoTime() - startNanos); }
-if (failure != null) {
+                            if (ready) {
+                                latency.recordSample(System.nanoTime() - startNanos);
+                            }
+                            if (failure != null) {
                                 if (!(failure.getCause() instanceof ConnectException)) {
                                     retireHttpClient(http);
                                 }

@@ -19,9 +19,9 @@ final class NodeSelector {
     private static final int PROBE_TICKS = 10;
 
     /** Bounds the probes of a client whose own pauses make every node look slow. */
-private static final int MAX_COMPARED_NODES = 3;
+    private static final int MAX_COMPARED_NODES = 3;
 
-private final List<NodeConnection> nodes;
+    private final List<NodeConnection> nodes;
     /** The nodes that the search has not probed yet, and those that it has, in order of preference. */
     private final Queue<NodeConnection> candidates = new ArrayDeque<>();
 
@@ -44,8 +44,9 @@ private final List<NodeConnection> nodes;
 
     /** Must be called every {@link NodeConnection#TICK_MILLIS}, by one thread. */
     void checkHealth() {
-        List<NodeConnection> compared = nodes.stream().anyMatch(NodeConnection::hasMonitoredRequests) ? listComparedNodes() : List.of();
-nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady, compared.contains(node)));
+        List<NodeConnection> compared =
+                nodes.stream().anyMatch(NodeConnection::hasMonitoredRequests) ? listComparedNodes() : List.of();
+        nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady, compared.contains(node)));
         continueSearch();
     }
 
@@ -60,7 +61,9 @@ nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady, compared.contains(n
             return search;
         }
         if (exclusiveTickCount == 0 && (selected == null || selected.isReady() || !isAnyNodeReady())) {
-            selected = listComparedNodes().stream().reduce(NodeSelector::selectFasterNode).orElse(null);
+            selected = listComparedNodes().stream()
+                    .reduce(NodeSelector::selectFasterNode)
+                    .orElse(null);
             return CompletableFuture.completedFuture(selected == null ? drawNode() : selected);
         }
         var started = new CompletableFuture<NodeConnection>();
@@ -104,21 +107,24 @@ nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady, compared.contains(n
     }
 
     /** Returns the first ready nodes, up to one whose latency is not elevated. */
-private List<NodeConnection> listComparedNodes() {
-List<NodeConnection> compared = new ArrayList<>();
-for (NodeConnection node : nodes) {
-if (node.isReady()) {
-compared.add(node);
-if (!node.getLatency().isElevated() || compared.size() == MAX_COMPARED_NODES) { break; }
-} }
-return compared;
-}
+    private List<NodeConnection> listComparedNodes() {
+        List<NodeConnection> compared = new ArrayList<>();
+        for (NodeConnection node : nodes) {
+            if (node.isReady()) {
+                compared.add(node);
+                if (!node.getLatency().isElevated() || compared.size() == MAX_COMPARED_NODES) {
+                    break;
+                }
+            }
+        }
+        return compared;
+    }
 
-private static NodeConnection selectFasterNode(NodeConnection preferred, NodeConnection other) {
-return preferred.getLatency().exceedsReference(other.getLatency().getHighNanos()) ? other : preferred;
-}
+    private static NodeConnection selectFasterNode(NodeConnection preferred, NodeConnection other) {
+        return preferred.getLatency().exceedsReference(other.getLatency().getHighNanos()) ? other : preferred;
+    }
 
-private NodeConnection drawNode() {
+    private NodeConnection drawNode() {
         return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     }
 

@@ -82,6 +82,33 @@ class FailoverTest {
     }
 
     @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void leavesAReadyNodeThatHasBecomeSlowAndReturnsWhenItIsFast() throws Exception {
+        MockNode.Handler handler = request -> {
+            Thread.sleep(300);
+            return MockNode.COMPLETED;
+        };
+        try (var preferred = new MockNode(handler);
+                var other = new MockNode(handler);
+                var client = createClient(preferred.getUrl(), other.getUrl())) {
+            sendTransfersUntilReceivedBy(preferred, client);
+
+            preferred.setProbeDelayMillis(350);
+            sendTransfersUntilReceivedBy(other, client);
+
+            preferred.setProbeDelayMillis(0);
+            sendTransfersUntilReceivedBy(preferred, client);
+        }
+    }
+
+    private static void sendTransfersUntilReceivedBy(MockNode node, SagaledgerClient client) {
+        node.getRequests().clear();
+        while (node.getRequests().size() < 3) {
+            client.createTransfer(TRANSFER).join();
+        }
+    }
+
+    @Test
     void doesNotRepeatASlowOperationWhileKeepAliveLinesArrive() throws Exception {
         var answer = new CountDownLatch(1);
         try (var node = createDelayedNode(answer, MockNode.COMPLETED);

@@ -40,6 +40,7 @@ public final class MockNode implements AutoCloseable {
     private final Handler handler;
     private volatile boolean ready = true;
     private volatile long keepAliveMillis = 100;
+    private volatile long probeDelayMillis;
 
     public MockNode(Handler handler) throws IOException {
         this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
@@ -69,6 +70,10 @@ public final class MockNode implements AutoCloseable {
         keepAliveMillis = intervalMillis;
     }
 
+    void setProbeDelayMillis(long delayMillis) {
+        probeDelayMillis = delayMillis;
+    }
+
     void setReady(boolean ready) {
         this.ready = ready;
     }
@@ -96,6 +101,9 @@ public final class MockNode implements AutoCloseable {
             if (path.endsWith("/v1/batch")) {
                 streamBatch(exchange, body);
                 return;
+            }
+            if (path.endsWith("/readyz")) {
+                Thread.sleep(probeDelayMillis);
             }
             Response response =
                     path.endsWith("/readyz") ? new Response(ready ? 200 : 503, "{}") : serveRequest(exchange, body);

@@ -1,7 +1,7 @@
 package io.sagaledger.consensus;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,10 +103,13 @@ final class ConsensusLink {
     }
 
     static List<LinkMonitor> listConnectedMonitors(Collection<ConsensusLink> links) {
-return links.stream().filter(ConsensusLink::isConnected).map(ConsensusLink::getMonitor).toList();
-}
+        return links.stream()
+                .filter(ConsensusLink::isConnected)
+                .map(ConsensusLink::getMonitor)
+                .toList();
+    }
 
-LinkMonitor getMonitor() {
+    LinkMonitor getMonitor() {
         return monitor;
     }
 

@@ -61,8 +61,8 @@ final class ConsensusLinks {
     }
 
     StragglerDetector getStragglerDetector() {
-return degradation.getStragglerDetector();
-}
+        return degradation.getStragglerDetector();
+    }
 
     boolean isDialing(int node) {
         return transportStatus.dialingNodes().contains(node);
@@ -98,9 +98,11 @@ return degradation.getStragglerDetector();
         return degradation.isDegraded();
     }
 
-    boolean needsBypass() { return degradation.needsBypass(); }
+    boolean needsBypass() {
+        return degradation.needsBypass();
+    }
 
-long getOverloadNanos() {
+    long getOverloadNanos() {
         return overloadNanos;
     }
 
@@ -141,7 +143,11 @@ long getOverloadNanos() {
     }
 
     private void sendHeartbeat(int node, ConsensusLink link, Collection<RaftReplica> replicas) {
-        Heartbeat heartbeat = link.getMonitor().createHeartbeat(degradation.getQuality(), getStragglerDetector().getRecentDelayMillis(), degradation.isDegraded());
+        Heartbeat heartbeat = link.getMonitor()
+                .createHeartbeat(
+                        degradation.getQuality(),
+                        getStragglerDetector().getRecentDelayMillis(),
+                        degradation.isDegraded());
         Frame frame = link.createFrame(
                 config.bootNonce(),
                 summaryVersion,

@@ -362,8 +362,6 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setProcessHealth(health);
     }
 
-    
-
     public void setTransportStatus(TransportStatus status) {
         node.links.setTransportStatus(status);
     }
@@ -472,13 +470,19 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /** Returns whether this node gives its groups away, because it or its network is slow or lossy, or it stalled recently. */
-public boolean isDegraded() { return node.links.isNodeDegraded(); }
+    public boolean isDegraded() {
+        return node.links.isNodeDegraded();
+    }
 
-/** Returns whether input has waited much longer in this node than in its peers within the last 10 s. */
-public boolean isStraggler() { return node.links.getStragglerDetector().wasSlowRecently(); }
+    /** Returns whether input has waited much longer in this node than in its peers within the last 10 s. */
+    public boolean isStraggler() {
+        return node.links.getStragglerDetector().wasSlowRecently();
+    }
 
-/** Returns the delay that this node has reached in most quarters of the last 2 s. */
-public LocalDelay getLocalDelay() { return node.links.getStragglerDetector().getSustainedDelay(); }
+    /** Returns the delay that this node has reached in most quarters of the last 2 s. */
+    public LocalDelay getLocalDelay() {
+        return node.links.getStragglerDetector().getSustainedDelay();
+    }
 
     /**
      * Returns how long new entries wait for this node's links. The worst site does not count while a majority remains, nor does a peer that is

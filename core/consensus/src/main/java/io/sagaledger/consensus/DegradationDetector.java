@@ -122,11 +122,12 @@ final class DegradationDetector {
     }
 
     /** Returns whether a request is faster at the nearest other site. A straggler's mean delay is a half to a quarter of its peaks. */
-boolean needsBypass() {
-return backoff.isActive() || (stragglers.isStraggler() && stragglers.getRecentDelayMillis() > 2 * quality.roundTripMillis());
-}
+    boolean needsBypass() {
+        return backoff.isActive()
+                || (stragglers.isStraggler() && stragglers.getRecentDelayMillis() > 2 * quality.roundTripMillis());
+    }
 
-boolean isDegraded() {
+    boolean isDegraded() {
         return backoff.isActive() || stragglers.isStraggler();
     }
 }

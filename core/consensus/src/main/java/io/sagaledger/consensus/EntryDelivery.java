@@ -14,7 +14,7 @@ final class EntryDelivery {
     private final RaftState state;
     private final NodeContext node;
     private final ApplyTimer applyTimer;
-private EntryId delivered;
+    private EntryId delivered;
     private long appliedIndex;
     private long appliedAgeMillis;
     private long appliedNanos;
@@ -27,7 +27,7 @@ private EntryId delivered;
     EntryDelivery(RaftState state, LogPosition checkpoint) {
         this.state = state;
         this.node = state.node;
-applyTimer = new ApplyTimer(node.time);
+        applyTimer = new ApplyTimer(node.time);
         delivered = EntryId.of(checkpoint);
         appliedIndex = checkpoint.index();
     }
@@ -42,7 +42,7 @@ applyTimer = new ApplyTimer(node.time);
 
     /** {@code windowBytes} limits the entries that are delivered and not applied. */
     void deliverEntries(LongSupplier windowBytes) {
-applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
+        applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
         if (delivered.index() < state.log.getBaseIndex()) {
             // The installed snapshot predates the local log, so only a newer one can close the gap.
             requestSnapshot(node.random.nextInt(SITE_COUNT));
@@ -65,7 +65,7 @@ applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
     void onApplied(long index) {
         long previousIndex = appliedIndex;
         appliedIndex = Math.clamp(index, appliedIndex, delivered.index());
-applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
+        applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
         if (appliedIndex > Math.max(previousIndex, state.log.getBaseIndex())) {
             appliedAgeMillis = node.clusterClock.getTimeMillis() - state.log.getTimeMillis(appliedIndex);
             appliedNanos = node.time.getNanos();
@@ -119,9 +119,11 @@ applyTimer.recordProgress(appliedIndex, state.getCommitIndex());
     }
 
     /** Returns the longest time from a commit to its apply since the previous call. */
-int takeApplyDelayMillis() { return Math.clamp(applyTimer.takePeakNanos() / Timeouts.MILLISECOND_NANOS, 0, Integer.MAX_VALUE); }
+    int takeApplyDelayMillis() {
+        return Math.clamp(applyTimer.takePeakNanos() / Timeouts.MILLISECOND_NANOS, 0, Integer.MAX_VALUE);
+    }
 
-long getApplyLagMillis() {
+    long getApplyLagMillis() {
         return state.log.getTimeSpanMillis(appliedIndex, state.getCommitIndex());
     }
 

@@ -28,9 +28,11 @@ final class FaultBackoff {
         endNanos = faultNanos + durationNanos;
     }
 
-    long getFaultNanos() { return faultNanos; }
+    long getFaultNanos() {
+        return faultNanos;
+    }
 
-void endNow() {
+    void endNow() {
         endNanos = Math.min(endNanos, time.getNanos());
     }
 

@@ -20,7 +20,9 @@ public record GroupStatus(
         long commitIndex,
         Health health,
         int connectedSiteMask,
-        int servingSiteMask, int degradedSiteMask, boolean bypassed) {
+        int servingSiteMask,
+        int degradedSiteMask,
+        boolean bypassed) {
     /** The status of a replica that consensus has not started yet. */
     public static final GroupStatus INITIAL =
             new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, 0, Health.RECOVERING, 0, 0, 0, true);
@@ -34,6 +36,15 @@ public record GroupStatus(
         long expiryNanos =
                 latest.term == term && latest.leaderNode == leaderNode ? latest.leaseExpiryNanos : Long.MIN_VALUE;
         return new GroupStatus(
-                term, leaderNode, expiryNanos, hasQuorum, commitIndex, health, connectedSiteMask, servingSiteMask, degradedSiteMask, bypassed);
+                term,
+                leaderNode,
+                expiryNanos,
+                hasQuorum,
+                commitIndex,
+                health,
+                connectedSiteMask,
+                servingSiteMask,
+                degradedSiteMask,
+                bypassed);
     }
 }

@@ -82,9 +82,11 @@ public enum Health implements Coded {
     }
 
     /** Returns whether a follower can stay in this state for minutes, and needs no frequent timers in it. */
-boolean isSteady() { return this == HEALTHY || this == DEGRADED; }
+    boolean isSteady() {
+        return this == HEALTHY || this == DEGRADED;
+    }
 
-/** Returns whether the replica takes entries from a leader. */
+    /** Returns whether the replica takes entries from a leader. */
     boolean canAppend() {
         return appends;
     }

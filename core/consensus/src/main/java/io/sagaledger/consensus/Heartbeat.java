@@ -18,7 +18,9 @@ record Heartbeat(
         long number,
         int inboundLossPermille,
         int inboundBacklogMillis,
-        NetworkQuality senderQuality, int senderDelayMillis, boolean senderDegraded) {
+        NetworkQuality senderQuality,
+        int senderDelayMillis,
+        boolean senderDegraded) {
     static final Heartbeat NONE = new Heartbeat(0, 0, 0, NetworkQuality.UNKNOWN, 0, false);
 
     static Heartbeat readFrom(ByteReader reader) {
@@ -26,7 +28,9 @@ record Heartbeat(
                 Fields.readCounter(reader),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                new NetworkQuality(reader.readVarInt(), reader.readVarInt(), reader.readVarInt()), reader.readVarInt(), reader.readBoolean());
+                new NetworkQuality(reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
+                reader.readVarInt(),
+                reader.readBoolean());
     }
 
     void writeTo(ByteWriter writer) {

@@ -109,7 +109,9 @@ final class Leadership {
     void onTick(Health health, boolean replaying) {
         Health.OwnershipPolicy policy = health.getOwnershipPolicy();
         // A pause of this node can outlast the timeout of a transfer that the next flush would complete.
-if (isTransferring() && node.time.hasElapsed(transferStartNanos, TRANSFER_TIMEOUT_NANOS) && !isReadyToLead(transferSite, QUORUM_SIZE)) {
+        if (isTransferring()
+                && node.time.hasElapsed(transferStartNanos, TRANSFER_TIMEOUT_NANOS)
+                && !isReadyToLead(transferSite, QUORUM_SIZE)) {
             transferSite = NodeIds.NONE;
         }
         // A site without a link to the leader gets no entries, so a replica that reaches more sites should lead.

@@ -56,7 +56,9 @@ final class LinkMonitor {
                 ++sentCount,
                 getInboundLossPermille(),
                 toMillis(inboundBacklogNanos.getValue()),
-                localQuality, delayMillis, degraded);
+                localQuality,
+                delayMillis,
+                degraded);
     }
 
     /** The loss and the backlog are those of the worse direction. */
@@ -81,10 +83,10 @@ final class LinkMonitor {
     }
 
     int getPeerDelayMillis() {
- return latest.senderDelayMillis();
-}
+        return latest.senderDelayMillis();
+    }
 
- boolean isPeerDegraded() {
+    boolean isPeerDegraded() {
         return latest.senderDegraded();
     }
 

@@ -1,7 +1,7 @@
 package io.sagaledger.consensus;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The greatest delay of each of the last windows. A thread that runs in short bursts has no delay in between, so a mean would hide its pauses. */
 final class PeakHistory {
@@ -29,11 +29,14 @@ final class PeakHistory {
     }
 
     /** Returns the least peak of the last {@code windowCount} windows. */
-int getMinimumMillis(int windowCount) {
-return IntStream.rangeClosed(1, windowCount).map(age -> peakMillis[Math.floorMod(nextIndex - age, WINDOW_COUNT)]).min().orElseThrow();
-}
+    int getMinimumMillis(int windowCount) {
+        return IntStream.rangeClosed(1, windowCount)
+                .map(age -> peakMillis[Math.floorMod(nextIndex - age, WINDOW_COUNT)])
+                .min()
+                .orElseThrow();
+    }
 
-/** Returns the delay that most windows have reached. A few pauses for garbage collection do not raise it. */
+    /** Returns the delay that most windows have reached. A few pauses for garbage collection do not raise it. */
     int getSustainedMillis() {
         return sustainedMillis;
     }

@@ -293,8 +293,11 @@ final class RaftReplica {
     /** Returns whether all five replicas are steady, and this one has a leader that is not about to transfer the group. */
     private boolean isSteady() {
         Health health = getSummary().health();
-return health.isSteady() && Integer.bitCount(state.members.getSiteMask(Health::isSteady)) == SITE_COUNT - 1
-                && (leadership == null ? followerLease.hasConnectedLeader() : health == Health.HEALTHY && !leadership.isTransferring());
+        return health.isSteady()
+                && Integer.bitCount(state.members.getSiteMask(Health::isSteady)) == SITE_COUNT - 1
+                && (leadership == null
+                        ? followerLease.hasConnectedLeader()
+                        : health == Health.HEALTHY && !leadership.isTransferring());
     }
 
     void flushOutput() {
@@ -402,9 +405,13 @@ return health.isSteady() && Integer.bitCount(state.members.getSiteMask(Health::i
                 && (recovery != null || !receiver.isCaughtUp() || monitor.isApplyLagging());
     }
 
-    int takeApplyDelayMillis() { return delivery.takeApplyDelayMillis(); }
+    int takeApplyDelayMillis() {
+        return delivery.takeApplyDelayMillis();
+    }
 
-boolean isLeader() { return leadership != null; }
+    boolean isLeader() {
+        return leadership != null;
+    }
 
     RaftState getState() {
         return state;

@@ -65,8 +65,8 @@ final class StatusPublisher {
                 health,
                 state.members.getSiteMask(_ -> true) | localSiteMask,
                 state.members.getSiteMask(Health::canServe) | (health.canServe() ? localSiteMask : 0),
-state.members.getDegradedSiteMask(),
-!health.canServe() || state.node.links.needsBypass());
+                state.members.getDegradedSiteMask(),
+                !health.canServe() || state.node.links.needsBypass());
     }
 
     /** Returns whether the summary is current, apart from the health and the connections, which change with time. */
@@ -100,7 +100,9 @@ state.members.getDegradedSiteMask(),
                 || previous.health() != current.health()
                 || previous.connectedSiteMask() != current.connectedSiteMask()
                 || previous.servingSiteMask() != current.servingSiteMask()
-                || previous.degradedSiteMask() != current.degradedSiteMask() || previous.bypassed() != current.bypassed() || current.leaseExpiryNanos() < previous.leaseExpiryNanos()
+                || previous.degradedSiteMask() != current.degradedSiteMask()
+                || previous.bypassed() != current.bypassed()
+                || current.leaseExpiryNanos() < previous.leaseExpiryNanos()
                 || current.leaseExpiryNanos() >= previous.leaseExpiryNanos() + MIN_RENEWAL_NANOS;
     }
 }

@@ -3,7 +3,6 @@ package io.sagaledger.consensus;
 import java.util.Collection;
 import java.util.List;
 
-
 /**
  * Decides whether this node is a straggler: input waits much longer in it than in the nodes with which it shares groups. The comparison is
  * relative, so a fault or an overload that they all share makes none of them one (journal/stragglers.md).
@@ -17,9 +16,9 @@ final class StragglerDetector {
     private static final int MIN_EXTERNAL_PAUSE_MILLIS = 35;
 
     /** Workers that are this late in three windows in a row need no further confirmation. */
-private static final int SEVERE_DELAY_MILLIS = 200;
+    private static final int SEVERE_DELAY_MILLIS = 200;
 
-private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
+    private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
     /** Exceeds the backlog that a handover causes, and the time by which equally busy workers differ in draining one. */
     private static final long CONFIRMATION_UNDER_LOAD_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
@@ -61,7 +60,8 @@ private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
     private void compareWithPeers(Collection<ConsensusLink> links, Collection<RaftReplica> replicas) {
         List<LinkMonitor> connected = ConsensusLink.listConnectedMonitors(links);
         // A degraded peer has less work, so its delay says nothing about a successor's.
-        List<LinkMonitor> successors = connected.stream().filter(peer -> !peer.isPeerDegraded()).toList();
+        List<LinkMonitor> successors =
+                connected.stream().filter(peer -> !peer.isPeerDegraded()).toList();
         if (!successors.isEmpty()) {
             peerDelayMillis = selectDelay(successors, 2);
         }
@@ -107,7 +107,8 @@ private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
                 .count();
         if (worseCount == 0 && !arePeersSlow()) {
             return time.hasElapsed(normalDelayNanos, CONFIRMATION_NANOS)
-|| (delays.getMinimumMillis(3) > SEVERE_DELAY_MILLIS && pauses.getRecentMillis() <= MAX_PEER_DELAY_MILLIS);
+                    || (delays.getMinimumMillis(3) > SEVERE_DELAY_MILLIS
+                            && pauses.getRecentMillis() <= MAX_PEER_DELAY_MILLIS);
         }
         // Three of a group's five replicas remain as its owners.
         boolean leavesMajority = worseCount == 0 || 2 * (worseCount + peerCount - connected.size()) < peerCount;
@@ -121,7 +122,7 @@ private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
 
     /** Returns what the peers compare their own delays with. */
     int getRecentDelayMillis() {
- return delays.getRecentMillis();
+        return delays.getRecentMillis();
     }
 
     LocalDelay getSustainedDelay() {
@@ -129,9 +130,11 @@ private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
     }
 
     /** Like {@link #isStraggler}, without the longer backoff of a recurring fault. */
-boolean wasSlowRecently() { return backoff.isActive() && !time.hasElapsed(backoff.getFaultNanos(), FaultBackoff.MIN_NANOS); }
+    boolean wasSlowRecently() {
+        return backoff.isActive() && !time.hasElapsed(backoff.getFaultNanos(), FaultBackoff.MIN_NANOS);
+    }
 
-boolean isStraggler() {
+    boolean isStraggler() {
         return backoff.isActive();
     }
 }

@@ -220,7 +220,6 @@ class DegradedNetworkTest {
     }
 
     @Test
-    
     void movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly() {
         cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 700;
         cluster.getNode(2).applyDelayMillis = _ -> 100;
@@ -245,7 +244,9 @@ class DegradedNetworkTest {
     }
 
     @Test
-    void movesGroupsFromTheSlowestNodeOfASaturatedClusterOnlyAfterTenSeconds() { List<Long> terms = getTerms(); cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 100);
+    void movesGroupsFromTheSlowestNodeOfASaturatedClusterOnlyAfterTenSeconds() {
+        List<Long> terms = getTerms();
+        cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 100);
         cluster.startLoad(20, 30_000);
         cluster.runFor(10_000);
         assertThat(getTerms()).isEqualTo(terms);

@@ -22,7 +22,8 @@ public record ShardStatus(
         boolean lease,
         long lag,
         boolean recovering,
-        boolean serving, boolean healthy,
+        boolean serving,
+        boolean healthy,
         int servingSiteMask,
         int featureLevel,
         int maxSupportedFeatureLevel,
@@ -37,7 +38,7 @@ public record ShardStatus(
         writer.writeVarLong(lag);
         writer.writeBoolean(recovering);
         writer.writeBoolean(serving);
-writer.writeBoolean(healthy);
+        writer.writeBoolean(healthy);
         writer.writeVarLong(servingSiteMask);
         writer.writeVarLong(featureLevel);
         writer.writeVarLong(maxSupportedFeatureLevel);
@@ -52,7 +53,9 @@ writer.writeBoolean(healthy);
                 reader.readVarLong(),
                 reader.readBoolean(),
                 reader.readVarLong(),
-                reader.readBoolean(), reader.readBoolean(), reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarInt(),

@@ -120,6 +120,7 @@ class FakeBackend implements Backend {
     final FakeMessageStreams messageStreams = new FakeMessageStreams();
     volatile boolean hasQuorum = true;
     volatile boolean caughtUp = true;
+    volatile boolean slow;
 
     volatile Predicate<Request> deferredRequests = _ -> false;
     /** Returns null for the canned response. */
@@ -323,7 +324,10 @@ class FakeBackend implements Backend {
                 4,
                 true,
                 0,
-                false, true, true, 31,
+                false,
+                true,
+                true,
+                31,
                 2,
                 2,
                 new SagaStatistics(1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 0, 0, 0, 0, 0));
@@ -352,7 +356,7 @@ class FakeBackend implements Backend {
 
     @Override
     public boolean isReady() {
-        return hasQuorum;
+        return hasQuorum && !slow;
     }
 
     @Override

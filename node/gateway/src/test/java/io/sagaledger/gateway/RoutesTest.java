@@ -323,6 +323,14 @@ class RoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void reportsASlowNodeAsCaughtUpButNotReady() throws Exception {
+        backend.slow = true;
+
+        assertThat(sendAsOperator("GET /readyz", "").status()).isEqualTo(503);
+        assertThat(sendAsOperator("GET /readyz?caught_up=true", "").status()).isEqualTo(200);
+    }
+
+    @Test
     void distinguishesUnknownPathsFromUnknownMethods() throws Exception {
         assertThat(sendAsOperator("GET /v1/transfer", "").getText("code")).isEqualTo("route_not_found");
         assertThat(sendAsOperator("DELETE /v1/accounts/1", "").headers().firstValue("Allow"))

@@ -156,9 +156,10 @@ final class NodeReplicas {
         Runnable recordCycle = context.watchdog.addThread("consensus");
         threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
-            
+
             context.admission.recordLinkDelay(state.getLinkBacklogNanos());
-            context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos(), state.getLocalDelay());
+            context.peerMetrics.recordLinkHealth(
+                    state.isDegraded(), state.getLinkBacklogNanos(), state.getLocalDelay());
             return state.flushFrames();
         });
 

@@ -96,7 +96,7 @@ final class Benchmark {
                                 violationLog::addViolation));
                 EventFollower events = options.followEvents ? new EventFollower(access, health, violationLog) : null) {
             admin.checkReachable();
-health.startProbes();
+            health.startProbes();
             if (options.archiveUrl != null) {
                 admin.setArchiveUrl(options.archiveUrl);
             }

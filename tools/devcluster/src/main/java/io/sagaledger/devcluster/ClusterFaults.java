@@ -1,12 +1,12 @@
 package io.sagaledger.devcluster;
 
-import java.util.OptionalInt;
 import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /** Injects and reverts process, disk and network faults of a {@link LocalCluster}. */
@@ -43,7 +43,7 @@ public final class ClusterFaults {
                         LinkCondition.parseAction(action)
                                 .orElseThrow(() -> new IllegalArgumentException(
                                         "action=%s is not one of kill, power-off, stop, restart, pause, resume, wipe, partition, heal, %s, %s"
-.formatted(action, Throttle.ACTION, LinkCondition.ACTIONS))));
+                                                .formatted(action, Throttle.ACTION, LinkCondition.ACTIONS))));
         }
     }
 
@@ -67,7 +67,8 @@ public final class ClusterFaults {
 
     /** Stops the targets for {@code stoppedPercent} of the time, until they exit or get 0. Meanwhile a pause of them does not last. */
     public void throttleNodes(List<String> targets, int stoppedPercent) throws IOException, InterruptedException {
-        List<Long> processIds = cluster.findProcesses(targets).stream().map(ProcessHandle::pid).toList();
+        List<Long> processIds =
+                cluster.findProcesses(targets).stream().map(ProcessHandle::pid).toList();
         updateProxy(LinkProxy.THROTTLE_PATH, new Throttle(processIds, stoppedPercent));
     }
 

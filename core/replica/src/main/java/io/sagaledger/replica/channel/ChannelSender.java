@@ -262,8 +262,9 @@ public final class ChannelSender implements ChannelProgress {
     /** A replica that is slow or stalls in cycles can delay every message and position, by less than it takes to become overdue. */
     private void delegateChannels() {
         GroupStatus status = replica.getGroupStatus();
-int fastSiteMask = status.servingSiteMask() & ~status.degradedSiteMask() & ~(1 << localSite);
-int site = SiteSubscriptions.findNearestSite(localSite, fastSiteMask == 0 ? status.servingSiteMask() : fastSiteMask);
+        int fastSiteMask = status.servingSiteMask() & ~status.degradedSiteMask() & ~(1 << localSite);
+        int site = SiteSubscriptions.findNearestSite(
+                localSite, fastSiteMask == 0 ? status.servingSiteMask() : fastSiteMask);
         if (site != NodeIds.NONE) {
             ChannelLink link = links.getLinkToSite(site, shard);
             link.addControl(RowType.RELAY_SUBSCRIPTION, shard, shard, 0, localSite);

@@ -1,7 +1,6 @@
 package io.sagaledger.replica.host;
 
 import io.sagaledger.consensus.GroupStatus;
-import io.sagaledger.consensus.Health;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.LocalReplicas;

@@ -1,9 +1,9 @@
 package io.sagaledger.replica.host;
 
-import io.sagaledger.consensus.Health;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
@@ -246,7 +246,9 @@ final class ShardReplica implements ReplicaView {
                 lease,
                 Math.max(0, status.commitIndex() - position.index()),
                 status.recovering() || installing,
-                serving, serving && status.health() == Health.HEALTHY, status.servingSiteMask(),
+                serving,
+                serving && status.health() == Health.HEALTHY,
+                status.servingSiteMask(),
                 releasedStatus == null ? getMachine().getFeatureLevel() : releasedStatus.featureLevel(),
                 context.getConfig().featureLevels().maxSupportedLevel(),
                 releasedStatus == null ? getMachine().getStatistics() : releasedStatus.statistics());

@@ -199,7 +199,8 @@ final class ChannelCluster {
 
         @Override
         public GroupStatus getGroupStatus() {
-            return new GroupStatus(1, NodeIds.of(shard % NodeIds.SITE_COUNT, 0), 0, true, 1, health, 0x1F, 0x1F, 0, false);
+            return new GroupStatus(
+                    1, NodeIds.of(shard % NodeIds.SITE_COUNT, 0), 0, true, 1, health, 0x1F, 0x1F, 0, false);
         }
 
         @Override

@@ -77,8 +77,10 @@ final class NodeEndpoints {
             return HttpReply.ofProblem(ErrorCode.INVALID_REQUEST, "caught_up must be true or false");
         }
         // A slow node is not ready, but it is caught up, and must not block a rolling restart.
-if (caughtUp.equals("true") ? backend.isCaughtUp() : backend.isReady()) { return PROBE_PASSED; }
-return backend.isReady() ? NOT_CAUGHT_UP : NOT_READY;
+        if (caughtUp.equals("true") ? backend.isCaughtUp() : backend.isReady()) {
+            return PROBE_PASSED;
+        }
+        return backend.isReady() ? NOT_CAUGHT_UP : NOT_READY;
     }
 
     /** Formatting the series of thousands of participants would delay the payments on this event loop. */

@@ -40,7 +40,7 @@ public final class HealthMonitor {
     private final Poller<Boolean> anyGroupHasQuorum = new Poller<>(false, this::queryAnyGroupQuorum);
     private final Poller<Boolean> settingsCurrent = new Poller<>(false, this::refreshSettings);
     private final Poller<Boolean> straggler = new Poller<>(false, this::queryStraggler);
-private final Readiness readiness = new Readiness(System.nanoTime());
+    private final Readiness readiness = new Readiness(System.nanoTime());
 
     private final Readiness catchUp = new Readiness(System.nanoTime());
     private final StartupGate startup = new StartupGate();
@@ -139,9 +139,11 @@ private final Readiness readiness = new Readiness(System.nanoTime());
     }
 
     /** Returns whether this node is slow, while enough others of its site are not. */
-public boolean shouldShedClients() { return straggler.getLatestResult() && shards.isHalfOfSiteHealthy(); }
+    public boolean shouldShedClients() {
+        return straggler.getLatestResult() && shards.isHalfOfSiteHealthy();
+    }
 
-/** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
+    /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
     public boolean isCaughtUp() {
         return isReady()
                 && processHealth == Health.HEALTHY
@@ -215,9 +217,11 @@ public boolean shouldShedClients() { return straggler.getLatestResult() && shard
         return threads.consensus.postQuery(ConsensusNode::getHealth);
     }
 
-    private CompletableFuture<Boolean> queryStraggler() { return threads.consensus.postQuery(ConsensusNode::isStraggler); }
+    private CompletableFuture<Boolean> queryStraggler() {
+        return threads.consensus.postQuery(ConsensusNode::isStraggler);
+    }
 
-private CompletableFuture<Boolean> queryAnyGroupQuorum() {
+    private CompletableFuture<Boolean> queryAnyGroupQuorum() {
         return threads.consensus.postQuery(consensus -> consensus.getMetrics().isEmpty()
                 || consensus.getMetrics().stream()
                         .anyMatch(group -> group.status().hasQuorum() || isMoving(group.group())));

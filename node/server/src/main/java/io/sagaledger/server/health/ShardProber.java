@@ -69,9 +69,15 @@ final class ShardProber {
     }
 
     /** Returns whether the healthy nodes of this site have at least half of its replicas, and so can take the clients of the others. */
-boolean isHalfOfSiteHealthy() { return 2 * siteReplicas.getLatestResult().stream().filter(ShardStatus::healthy).count() >= controlShard; }
+    boolean isHalfOfSiteHealthy() {
+        return 2
+                        * siteReplicas.getLatestResult().stream()
+                                .filter(ShardStatus::healthy)
+                                .count()
+                >= controlShard;
+    }
 
-/** Returns whether a serving replica in this site has inherited sagas, and one that has been active since before {@code timeMillis}. */
+    /** Returns whether a serving replica in this site has inherited sagas, and one that has been active since before {@code timeMillis}. */
     boolean hasInterruptedSagas(long timeMillis) {
         return siteReplicas.getLatestResult().stream()
                 .filter(ShardStatus::serving)

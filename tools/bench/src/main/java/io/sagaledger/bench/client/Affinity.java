@@ -20,11 +20,14 @@ public record Affinity(int siteIndex, List<Node> nodes, int maxConnectionCount) 
     /** Returns null if no node outside {@code excludedSiteIndex} is ready. */
     public @Nullable Node findReadyNode(NodeHealth health, int excludedSiteIndex) {
         Node firstReady = null;
-for (Node node : nodes) {
-if (node.siteIndex() != excludedSiteIndex && health.isReady(node)) {
-firstReady = firstReady == null ? node : firstReady;
-if (node.siteIndex() == firstReady.siteIndex() && health.isFast(node)) { return node; }
-} }
-return firstReady;
+        for (Node node : nodes) {
+            if (node.siteIndex() != excludedSiteIndex && health.isReady(node)) {
+                firstReady = firstReady == null ? node : firstReady;
+                if (node.siteIndex() == firstReady.siteIndex() && health.isFast(node)) {
+                    return node;
+                }
+            }
+        }
+        return firstReady;
     }
 }

@@ -61,7 +61,8 @@ final class NodeSelector {
         Node best = currentNodeBySite[siteIndex];
         if (best == null) {
             best = advanceNode(siteIndex);
-            for (int count = 1; count < sites.get(siteIndex).size() && !health.isFast(best); count++) { Node candidate = advanceNode(siteIndex);
+            for (int count = 1; count < sites.get(siteIndex).size() && !health.isFast(best); count++) {
+                Node candidate = advanceNode(siteIndex);
                 best = health.isHealthier(candidate, best) ? candidate : best;
             }
             currentNodeBySite[siteIndex] = best;

@@ -1,7 +1,7 @@
 package io.sagaledger.bench.cluster;
 
-import io.sagaledger.devcluster.Throttle;
 import io.sagaledger.devcluster.LinkCondition;
+import io.sagaledger.devcluster.Throttle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +27,11 @@ public record Fault(double atSeconds, String action, List<String> targets) {
         }
         boolean silence = SILENCE.matcher(action).matches();
         if (!silence
-                && !ACTIONS.contains(action) && Throttle.parseAction(action).isEmpty()
+                && !ACTIONS.contains(action)
+                && Throttle.parseAction(action).isEmpty()
                 && LinkCondition.parseAction(action).isEmpty()) {
-            throw new IllegalArgumentException("action=%s is not one of %s, %s, %s, silence=SECONDS".formatted(action, ACTIONS, Throttle.ACTION, LinkCondition.ACTIONS));
+            throw new IllegalArgumentException("action=%s is not one of %s, %s, %s, silence=SECONDS"
+                    .formatted(action, ACTIONS, Throttle.ACTION, LinkCondition.ACTIONS));
         }
         if (targets.isEmpty() && !action.equals("heal")) {
             throw new IllegalArgumentException("action=%s requires a target".formatted(action));

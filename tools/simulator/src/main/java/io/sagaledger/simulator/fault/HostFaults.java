@@ -20,6 +20,8 @@ import java.util.function.Function;
 final class HostFaults {
     private static final long MAX_TRIGGER_WAIT_NANOS = 400 * MILLISECOND;
     private static final long MAX_RESTART_SPREAD_NANOS = 500 * MILLISECOND;
+    private static final long MAX_THROTTLE_PAUSE_NANOS = 400 * MILLISECOND;
+    private static final long THROTTLE_EXTENSION_NANOS = 3_000 * MILLISECOND;
     private static final int MAX_TRIGGER_OPERATION_COUNT = 60;
     private static final long MAX_CLOCK_JUMP_MILLIS = 100 * 86_400_000L;
 
@@ -50,6 +52,8 @@ final class HostFaults {
                         "stall-thread",
                         node -> stallThread(node, process -> Randoms.chooseElement(random, process.getThreads()))),
                 new Fault("stall-fsync", node -> stallThread(node, NodeProcess::getWalThread)),
+                new Fault("straggler", node -> throttleNodes(List.of(node))),
+                new Fault("straggler-sites", node -> throttleNodes(chooseSites(node))),
                 new Fault("clock-jump", _ -> jumpClocks()));
     }
 
@@ -80,6 +84,26 @@ final class HostFaults {
     private static Runnable pauseNodes(List<SimulatedNode> nodes) {
         nodes.forEach(SimulatedNode::pauseProcess);
         return () -> nodes.forEach(SimulatedNode::resumeProcess);
+    }
+
+    /** Pauses {@code nodes} in short cycles, for longer than other faults last, because a straggler is detected only after seconds. */
+    private Runnable throttleNodes(List<SimulatedNode> nodes) {
+        long maxPauseNanos = Randoms.generateLogUniform(random, 40 * MILLISECOND, MAX_THROTTLE_PAUSE_NANOS);
+        AtomicBoolean active = new AtomicBoolean(true);
+        nodes.stream().distinct().forEach(node -> runThrottleCycle(node, maxPauseNanos, active));
+        return () -> timers.scheduleTask(THROTTLE_EXTENSION_NANOS, () -> active.set(false));
+    }
+
+    private void runThrottleCycle(SimulatedNode node, long maxPauseNanos, AtomicBoolean active) {
+        if (active.get()) {
+            node.pauseProcess();
+            timers.scheduleTask(random.nextLong(maxPauseNanos / 3, maxPauseNanos), () -> {
+                node.resumeProcess();
+                timers.scheduleTask(
+                        random.nextLong(maxPauseNanos / 10, maxPauseNanos / 2),
+                        () -> runThrottleCycle(node, maxPauseNanos, active));
+            });
+        }
     }
 
     private static Runnable stallThread(SimulatedNode node, Function<NodeProcess, TaskGroup> selector) {
