@@ -265,7 +265,12 @@ paths:
       description: >-
         Answers at the terminal state. A decline has status 200, state compensated and a reason.
       parameters:
-        - $ref: '#/components/parameters/IdempotencyKey'
+        - name: Idempotency-Key
+          in: header
+          description: >-
+            Required unless the body has a transaction_id, which it must otherwise equal. Scoped to the payer, and kept for
+            key_hours (24 by default) after the terminal state. A retry at any site returns the same transfer.
+          schema: {$ref: '#/components/schemas/Key'}
         - $ref: '#/components/parameters/Wait'
       requestBody:
         required: true
@@ -276,11 +281,16 @@ paths:
     get:
       operationId: findTransfer
       tags: [transfers]
-      summary: Find a transfer by its idempotency key (payer's participant)
+      summary: Find a transfer by its idempotency key (payer's participant) or its transaction id (both participants)
+      description: >-
+        Takes either payer and key, or transaction_id. If a confirmed lookup of a transaction_id starts after the deadline of
+        its request and gets 404, that request never moves money.
       parameters:
-        - {name: payer, in: query, required: true, schema: {$ref: '#/components/schemas/AccountId'}}
-        - {name: key, in: query, required: true, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: payer, in: query, schema: {$ref: '#/components/schemas/AccountId'}}
+        - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/Consistency'
+        - {name: participant, in: query, description: 'The payer''s participant, by default the caller.', schema: {$ref: '#/components/schemas/ParticipantName'}}
+        - {name: transaction_id, in: query, schema: {$ref: '#/components/schemas/TransactionId'}}
       responses:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1974,10 +1984,22 @@ components:
         payee: {$ref: '#/components/schemas/AccountId'}
         payee_alias: {$ref: '#/components/schemas/AliasName'}
         amount: {$ref: '#/components/schemas/Amount'}
-        timeout_ms: {type: integer, minimum: 1, maximum: 25000, description: Defaults to 10000.}
+        timeout_ms: {type: integer, minimum: 1, maximum: 25000, description: 'Defaults to 10000, or with a deadline to 25000.'}
         reference: {$ref: '#/components/schemas/Reference'}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        transaction_id: {$ref: '#/components/schemas/TransactionId'}
+        deadline:
+          type: string
+          format: date-time
+          description: The transfer expires then at the latest. A new request that arrives later gets 409 deadline_passed.
+    TransactionId:
+      type: string
+      minLength: 1
+      maxLength: 64
+      description: >-
+        Serves as the idempotency key, and is unique among all accounts of the payer's participant for key_hours. A transfer
+        from another account with the same id is compensated with duplicate_transaction. It has no control characters.
     NewTransferGroup:
       type: object
       additionalProperties: false
@@ -2042,6 +2064,7 @@ components:
           type: string
           nullable: true
           description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant. That of a recall is shown to its requester.
+        transaction_id: {$ref: '#/components/schemas/TransactionId'}
         payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
         payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal or an unknown payee_alias.}
         payer_alias_hash: {type: string, description: The hash of the request's payer_alias.}
@@ -2221,6 +2244,8 @@ components:
             - retire_signing_secrets
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
+        transaction_id: {$ref: '#/components/schemas/TransactionId'}
+        deadline: {type: string, format: date-time}
         legs: {type: array, nullable: true, items: {$ref: '#/components/schemas/NewLeg'}}
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
@@ -2347,6 +2372,7 @@ components:
         reference: {type: string, nullable: true}
         metadata: {type: object, additionalProperties: {type: string}}
         key: {type: string, description: Only for the participant that sent it.}
+        transaction_id: {$ref: '#/components/schemas/TransactionId'}
         group_id: {type: string}
         leg: {type: integer}
         refund_of: {type: string}

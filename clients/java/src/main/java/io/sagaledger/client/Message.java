@@ -32,6 +32,7 @@ public record Message(
         @Nullable String reference,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
         @Nullable String key,
+        @Nullable String transactionId,
         @Nullable String groupId,
         @Nullable Integer leg,
         @Nullable String refundOf,

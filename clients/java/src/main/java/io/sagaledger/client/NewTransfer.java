@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param metadata at most 2,048 bytes of keys and values, which both participants see
  * @param voidable only for a hold: lets the payer's participant release it
  * @param payerAlias names the payer, whose id is then 0; {@code payeeAlias} does so for the payee
+ * @param transactionId equals {@code key}; see {@link #withTransactionId}
+ * @param deadline an RFC 3339 time; see {@link #withDeadline}
  */
 public record NewTransfer(
         String key,
@@ -31,7 +34,9 @@ public record NewTransfer(
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean voidable,
         Alias.@Nullable Name payerAlias,
-        Alias.@Nullable Name payeeAlias) {
+        Alias.@Nullable Name payeeAlias,
+        @Nullable String transactionId,
+        @Nullable String deadline) {
     public NewTransfer {
         metadata = Map.copyOf(metadata);
     }
@@ -46,11 +51,11 @@ public record NewTransfer(
             @Nullable String currency,
             Map<String, String> metadata,
             boolean voidable) {
-        this(key, payer, payee, amount, timeoutMs, reference, currency, metadata, voidable, null, null);
+        this(key, payer, payee, amount, timeoutMs, reference, currency, metadata, voidable, null, null, null, null);
     }
 
     public NewTransfer(String key, long payer, Alias.Name payeeAlias, long amount) {
-        this(key, payer, 0, amount, null, null, null, Map.of(), false, null, payeeAlias);
+        this(key, payer, 0, amount, null, null, null, Map.of(), false, null, payeeAlias, null, null);
     }
 
     public NewTransfer(
@@ -74,7 +79,9 @@ public record NewTransfer(
                 metadata,
                 voidable,
                 payerAlias,
-                payeeAlias);
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     public NewTransfer withReference(String newReference) {
@@ -89,7 +96,9 @@ public record NewTransfer(
                 metadata,
                 voidable,
                 payerAlias,
-                payeeAlias);
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     public NewTransfer withCurrency(String newCurrency) {
@@ -104,7 +113,9 @@ public record NewTransfer(
                 metadata,
                 voidable,
                 payerAlias,
-                payeeAlias);
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     public NewTransfer withMetadata(Map<String, String> newMetadata) {
@@ -119,7 +130,9 @@ public record NewTransfer(
                 newMetadata,
                 voidable,
                 payerAlias,
-                payeeAlias);
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     public NewTransfer withVoidable(boolean newVoidable) {
@@ -134,18 +147,80 @@ public record NewTransfer(
                 metadata,
                 newVoidable,
                 payerAlias,
-                payeeAlias);
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     /** Replaces {@code payer}. */
     public NewTransfer withPayerAlias(Alias.Name alias) {
         return new NewTransfer(
-                key, 0, payee, amount, timeoutMs, reference, currency, metadata, voidable, alias, payeeAlias);
+                key,
+                0,
+                payee,
+                amount,
+                timeoutMs,
+                reference,
+                currency,
+                metadata,
+                voidable,
+                alias,
+                payeeAlias,
+                transactionId,
+                deadline);
     }
 
     /** Replaces {@code payee}. */
     public NewTransfer withPayeeAlias(Alias.Name alias) {
         return new NewTransfer(
-                key, payer, 0, amount, timeoutMs, reference, currency, metadata, voidable, payerAlias, alias);
+                key,
+                payer,
+                0,
+                amount,
+                timeoutMs,
+                reference,
+                currency,
+                metadata,
+                voidable,
+                payerAlias,
+                alias,
+                transactionId,
+                deadline);
+    }
+
+    /** Replaces {@code key} with an id that is unique among all accounts of the payer's participant. A hold cannot have one. */
+    public NewTransfer withTransactionId(String id) {
+        return new NewTransfer(
+                id,
+                payer,
+                payee,
+                amount,
+                timeoutMs,
+                reference,
+                currency,
+                metadata,
+                voidable,
+                payerAlias,
+                payeeAlias,
+                id,
+                deadline);
+    }
+
+    /** Sets the time from which the transfer neither starts nor begins its credit. A hold cannot have one. */
+    public NewTransfer withDeadline(Instant time) {
+        return new NewTransfer(
+                key,
+                payer,
+                payee,
+                amount,
+                timeoutMs,
+                reference,
+                currency,
+                metadata,
+                voidable,
+                payerAlias,
+                payeeAlias,
+                transactionId,
+                time.toString());
     }
 }

@@ -308,6 +308,15 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     /**
+     * Finds the transfer with a transaction id of {@code participant}, or of the caller if that is null. After the request's deadline,
+     * {@code transfer_not_found} is final.
+     */
+    public CompletableFuture<Transfer> getTransferByTransactionId(@Nullable String participant, String transactionId) {
+        ObjectNode line = createLine("get_transfer").put("transaction_id", transactionId);
+        return submitRead(participant == null ? line : line.put("participant", participant), Transfer.class);
+    }
+
+    /**
      * Looks {@code key} up in the next accounts of {@code participant}, or of all if that is null. Needs an operator's token.
      * {@code cursor} is null for the first page.
      */

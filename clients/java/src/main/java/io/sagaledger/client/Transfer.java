@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}
  * @param window the settlement window, once the transfer has completed
  * @param payerAliasHash the {@link Alias#hash} by which the request named the payer, like {@code payeeAliasHash}
+ * @param transactionId that of the request, which both participants see
  */
 public record Transfer(
         String id,
@@ -52,6 +53,7 @@ public record Transfer(
         @Nullable Integer window,
         @Nullable String payerAliasHash,
         @Nullable String payeeAliasHash,
+        @Nullable String transactionId,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Step> steps) {
     public enum State {
         @JsonProperty("approving")

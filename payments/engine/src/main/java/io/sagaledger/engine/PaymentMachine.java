@@ -14,6 +14,7 @@ import io.sagaledger.engine.handler.TransferGroups;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
 import io.sagaledger.engine.message.CapMessage;
+import io.sagaledger.engine.message.ClaimGrant;
 import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.IssuanceClaim;
@@ -38,6 +39,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.ChannelReconciler;
@@ -121,11 +123,13 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();
+            state.claimGrants.clearProposals();
         }
         state.barriers.removeExpiredFences();
         if (context.getRules().shrinksTables() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
             state.sagas.shrinkTables();
             state.losses.removeExpiredRepairs();
+            state.claimGrants.removeExpiredGrants();
             state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK);
         }
     }
@@ -200,6 +204,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         state.peerLead.recordMessage((Message) message);
         switch ((Message) message) {
             case Credit credit -> creditReceiver.applyCredit(sourceShard, credit);
+            case ClaimGrant grant -> handlers.getClaimHolders().applyGrant(grant);
             case StepRequest request -> engine.applyRequest(sourceShard, request);
             case StepReply reply -> engine.applyReply(sourceShard, reply);
             case Message.ForCap cap -> capReservations.applyMessage(sourceShard, (CapMessage) cap);
@@ -243,6 +248,14 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 state.getIssuancePool(reply.currency()).applyRecountReply(reply);
         }
         finishCommand();
+    }
+
+    @Override
+    public void onMessageProposed(ByteReader message) {
+        ClaimGrant grant = MessageCodec.readIfClaimGrant(message);
+        if (grant != null) {
+            handlers.getClaimHolders().onGrantProposed(grant);
+        }
     }
 
     private void finishCommand() {
@@ -316,6 +329,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public int getDestinationShard(MachineRequest write) {
+        if (write instanceof ClaimTransaction claim && !claim.hasStartedTransfer()) {
+            return context.getSharding().getShard(claim.account());
+        }
         return write instanceof Request.Payment payment && payment.payee() != 0
                 ? context.getSharding().getShard(payment.payee())
                 : -1;
@@ -360,14 +376,16 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public long getKeyCutoffMillis() {
-        return state.getKeyCutoffMillis();
+        return state.getClaimCutoffMillis();
     }
 
     @Override
     public long getHistoryCutoffMillis() {
         return Math.min(
-                state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()),
-                state.groups.findFirstKeyedMillis(getKeyCutoffMillis()));
+                Math.min(
+                        state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()),
+                        state.getClaimCutoffMillis()),
+                state.groups.findFirstKeyedMillis(state.getKeyCutoffMillis()));
     }
 
     @Override

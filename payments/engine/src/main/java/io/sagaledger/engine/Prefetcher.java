@@ -2,6 +2,7 @@ package io.sagaledger.engine;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import io.sagaledger.engine.message.ClaimGrant;
 import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
@@ -55,6 +56,8 @@ final class Prefetcher {
     private void collectMessage(MachineMessage message) {
         if (message instanceof Credit credit) {
             accountIds.add(credit.getPayee());
+        } else if (message instanceof ClaimGrant grant) {
+            keyHashes.add(grant.getKeyHash());
         } else if (message instanceof StepRequest request) {
             accountIds.add(request.getPayee());
         } else if (message instanceof StepReply reply) {

@@ -162,7 +162,8 @@ class KeyTest {
         assertProblem(cluster.submitRequest(new AdoptRetention(48)), ErrorCode.CONFLICT);
         advanceLogTime(40 * DAY_MILLIS);
         assertThat(cluster.getOwner(1).machine.getKeyCutoffMillis())
-                .isEqualTo(cluster.getTimeMillis() - 30 * DAY_MILLIS);
+                .as("the index keeps claims for 10 minutes longer than keys")
+                .isEqualTo(cluster.getTimeMillis() - 30 * DAY_MILLIS - 600_000);
         assertThat(cluster.getOwner(1).machine.getHistoryCutoffMillis()).isEqualTo(Long.MIN_VALUE);
     }
 

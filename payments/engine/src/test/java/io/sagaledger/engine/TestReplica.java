@@ -44,6 +44,9 @@ final class TestReplica {
     private final KeyHasher keyHasher;
     private final Map<Long, List<Waiter>> waitersByKey = new HashMap<>();
 
+    /** That of the latest state change. */
+    private int changedStateBit;
+
     private record Waiter(ApplyResult.Pending pending, CompletableFuture<Response> response) {}
 
     TestReplica(SagaConfig config, boolean owner) {
@@ -103,8 +106,8 @@ final class TestReplica {
             case ApplyResult.ReadyRow ready ->
                 CompletableFuture.completedFuture(ResponseCodec.decodeRow(ready.response()));
             case ApplyResult.AwaitingState(long waitKey, int stateMask) ->
-                resolveResult(new ApplyResult.Pending(
-                        waitKey, change -> ((Response.Transfer) change).state().isIn(stateMask) ? change : null));
+                resolveResult(
+                        new ApplyResult.Pending(waitKey, change -> (stateMask & changedStateBit) != 0 ? change : null));
             case ApplyResult.Deferred deferred -> resolveResult(deferred.task().apply(history));
             case ApplyResult.GenerationRead pending ->
                 resolveResult(pending.read().apply(shard -> generations[shard]));
@@ -127,7 +130,10 @@ final class TestReplica {
                         new SentMessage(send.destinationShard(), send.message().toByteArray()));
             case Effect.CallEndpoint call ->
                 tasks.add((ApprovalTask) call.call().get());
-            case Effect.StateChange change -> notifyWaiters(change.getWaitKey(), decodeChange(change));
+            case Effect.StateChange change -> {
+                changedStateBit = 1 << change.getStateCode();
+                notifyWaiters(change.getWaitKey(), decodeChange(change));
+            }
             case Effect.NotifyWaiter notification ->
                 notifyWaiters(notification.waitKey(), notification.response().get());
         }
@@ -138,7 +144,7 @@ final class TestReplica {
         var row = new ResponseRow();
         change.writeResponse(row);
         Response response = ResponseCodec.decodeRow(row);
-        Response expected = ((Saga) change).toResponse();
+        Response expected = change instanceof Saga saga ? saga.toResponse() : response;
         if (!response.equals(expected)) {
             throw new AssertionError("the row shows %s, expected %s".formatted(response, expected));
         }

@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
+import java.time.Instant;
 
 /** Creates the refusals that several operations share. */
 public final class Problems {
@@ -43,6 +44,13 @@ public final class Problems {
 
     public static Response.Problem createOperatorRequired(String operation) {
         return new Response.Problem(ErrorCode.FORBIDDEN, operation + " requires the operator token");
+    }
+
+    public static Response.Problem createDeadlinePassed(long deadlineMillis) {
+        return new Response.Problem(
+                ErrorCode.DEADLINE_PASSED,
+                "deadline=%s has passed, so this attempt had no effect"
+                        .formatted(Instant.ofEpochMilli(deadlineMillis)));
     }
 
     public static Response.Problem createInvalidCursor(long offset) {

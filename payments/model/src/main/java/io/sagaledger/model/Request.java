@@ -101,6 +101,11 @@ public interface Request extends MachineRequest {
         AliasHash alias();
     }
 
+    /** Executes on the shard that has the claims of {@code transactionId()}. */
+    interface ForTransaction extends Request {
+        PackedKey transactionId();
+    }
+
     /** Executes on an explicit shard. */
     interface ForShard extends Request {
         int shard();

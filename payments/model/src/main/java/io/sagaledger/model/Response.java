@@ -407,6 +407,29 @@ public sealed interface Response extends MachineResponse, View {
     /** The transfer that a refund names. Its credit exists unless the payee's shard has a newer generation than {@code payeeGeneration}. */
     record RefundOriginal(Transfer transfer, long payeeGeneration) implements Response {}
 
+    /**
+     * Reserves a transaction id of a participant for the transfer of {@code account} that starts in the window around {@code anchorMillis}. That
+     * transfer is the claim's <i>holder</i>.
+     *
+     * @param version exceeds that of the claim which this one has replaced
+     */
+    record Claim(int participantId, long account, long anchorMillis, int version) implements Response {
+        public boolean coversTransfer(long payer, long startMillis) {
+            return payer == account && TransactionIds.isInWindow(anchorMillis, startMillis);
+        }
+
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarLong(participantId);
+            writer.writeVarLong(account);
+            writer.writeVarLong(anchorMillis);
+            writer.writeVarLong(version);
+        }
+
+        public static Claim readFields(ByteReader reader) {
+            return new Claim(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+        }
+    }
+
     /** The fields of an account that never change. */
     record AccountProfile(String currency, int participantId) implements Response {}
 

@@ -48,6 +48,7 @@ public final class ResponseCodec {
     private static final int ALIAS = 227;
     private static final int ALIAS_PAGE = 228;
     private static final int ALIAS_ATTESTATION = 229;
+    private static final int CLAIM = 235;
 
     private ResponseCodec() {}
 
@@ -83,6 +84,7 @@ public final class ResponseCodec {
             case Response.HoldPage _ -> HOLD_PAGE;
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
+            case Response.Claim _ -> CLAIM;
             case Response.AccountProfile _ -> ACCOUNT_PROFILE;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.Attestation _ -> ATTESTATION;
@@ -219,6 +221,7 @@ public final class ResponseCodec {
                 writer.writeString(value.currency());
                 writer.writeVarLong(value.participantId());
             }
+            case Response.Claim value -> value.writeFields(writer);
             case Response.RefundTotal value -> value.writeFields(writer);
             case Response.AccruedFees value -> {
                 writer.writeString(value.currency());
@@ -232,6 +235,7 @@ public final class ResponseCodec {
         return switch (row.getTypeCode()) {
             case TransferResponseRow.TYPE_CODE -> new TransferResponseRow(row).toResponse();
             case AccountResponseRow.TYPE_CODE -> AccountResponseRow.getAccount(row);
+            case ClaimResponseRow.TYPE_CODE -> ClaimResponseRow.getClaim(row);
             case AttestationRow.TYPE_CODE -> AttestationRow.getAttestation(row);
             case AliasAttestationRow.TYPE_CODE -> AliasAttestationRow.getAttestation(row);
             default ->
@@ -329,6 +333,7 @@ public final class ResponseCodec {
             case ALIAS_ATTESTATION -> Response.AliasAttestation.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case ACCOUNT_PROFILE -> new Response.AccountProfile(reader.readString(), reader.readVarInt());
+            case CLAIM -> Response.Claim.readFields(reader);
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
             default -> throw new MalformedDataException("typeCode=%d is not a known response".formatted(typeCode));

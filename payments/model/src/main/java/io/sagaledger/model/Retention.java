@@ -28,6 +28,7 @@ public record Retention(
     public static final int HOURS_PER_DAY = 24;
     public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, 0, false);
 
+    private static final long CLAIM_MARGIN_MILLIS = TimeUnit.MINUTES.toMillis(10);
     private static final int SET_BY_OPERATOR = 1;
 
     /** Set in the encoded flags if {@code archiveUrl} follows. Level 2 ends at the flags. */
@@ -87,6 +88,11 @@ public record Retention(
     public long getKeyCutoffMillis(long timeMillis) {
         long periodMillis = TimeUnit.HOURS.toMillis(keyHours);
         return (timeMillis - periodMillis > restoreMillis ? timeMillis : backupMillis) - periodMillis;
+    }
+
+    /** Like {@link #getKeyCutoffMillis}, for the claims of transaction ids. A key counts from the end of its transfer, and must not outlive its claim. */
+    public long getClaimCutoffMillis(long timeMillis) {
+        return getKeyCutoffMillis(timeMillis) - CLAIM_MARGIN_MILLIS;
     }
 
     /** Returns the log time before which history may be deleted at {@code timeMillis}, or {@link Long#MIN_VALUE}. */

@@ -17,6 +17,8 @@ public record Step(Name name, int site, long epoch, long timeMillis) {
         PAYEE_APPROVE(9),
         ACCEPT(3),
         COMMIT(10),
+        /** Is never recorded. */
+        CLAIM(14),
         COLLECT_FEES(8),
         CREDIT(4),
         SETTLE(5),

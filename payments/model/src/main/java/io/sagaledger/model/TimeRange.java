@@ -28,7 +28,7 @@ public record TimeRange(long fromMillis, long toMillis) {
     }
 
     /** Rounds up, which keeps the result of each comparison with a whole millisecond. */
-    private static long parseMillis(RequestFields fields, Field field, long defaultMillis) {
+    public static long parseMillis(RequestFields fields, Field field, long defaultMillis) {
         if (!fields.hasValue(field)) {
             return defaultMillis;
         }

@@ -18,6 +18,11 @@ public enum TransferState implements Coded {
 
     public static final int TERMINAL_MASK = COMPLETED.getBit() | COMPENSATED.getBit();
 
+    /** Stands for a state in the notification that a saga still lacks the claim of its transaction id. */
+    public static final int CLAIM_OVERDUE_CODE = 31;
+
+    public static final int CLAIM_OVERDUE_BIT = 1 << CLAIM_OVERDUE_CODE;
+
     private final int code;
 
     TransferState(int code) {

@@ -22,6 +22,10 @@ class KeyOption {
         return key;
     }
 
+    String getKeyOrDefault(String defaultKey) {
+        return key == null ? defaultKey : key;
+    }
+
     SagaledgerClient applyTo(SagaledgerClient client) {
         return client.withUpdateKey(getOrGenerateKey());
     }

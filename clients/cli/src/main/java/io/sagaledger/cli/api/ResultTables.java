@@ -150,6 +150,7 @@ public final class ResultTables {
 
     private static String formatOptionalFields(Transfer transfer) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("transaction_id", transfer.transactionId());
         fields.put("payer_participant", transfer.payerParticipant());
         fields.put("payee_participant", transfer.payeeParticipant());
         fields.put("payer_alias_hash", transfer.payerAliasHash());

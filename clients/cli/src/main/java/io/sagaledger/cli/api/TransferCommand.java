@@ -9,6 +9,7 @@ import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,12 +56,13 @@ public final class TransferCommand {
         @Mixin
         private KeyedAmount money = new KeyedAmount();
 
-        NewTransfer toNewTransfer() {
+        /** {@code transactionId} replaces the key unless it is null. */
+        NewTransfer toNewTransfer(@Nullable String transactionId) {
             if ((payee == 0) == (payeeAlias == null)) {
                 throw new IllegalArgumentException("expected exactly one of --payee and --payee-alias");
             }
             return new NewTransfer(
-                    money.getOrGenerateKey(),
+                    transactionId == null ? money.getOrGenerateKey() : money.getKeyOrDefault(transactionId),
                     payer,
                     payee,
                     money.getAmount(),
@@ -70,13 +72,33 @@ public final class TransferCommand {
                     texts.metadata,
                     false,
                     null,
-                    payeeAlias);
+                    payeeAlias,
+                    transactionId,
+                    null);
         }
     }
 
     @Command(name = "create", description = "Run a transfer to its terminal state.")
-    int createTransfer(@Mixin ApiInvocation api, @Mixin TransferOptions options) throws IOException {
-        return api.runTransfer(client -> client.createTransfer(options.toNewTransfer()));
+    int createTransfer(
+            @Mixin ApiInvocation api,
+            @Mixin TransferOptions options,
+            @Option(
+                            names = "--transaction-id",
+                            paramLabel = "ID",
+                            description = "Replaces --key, and is unique among the bank's accounts.")
+                    @Nullable
+                    String transactionId,
+            @Option(
+                            names = "--deadline",
+                            paramLabel = "TIME",
+                            description = "The RFC 3339 time from which the transfer must not start or credit.")
+                    @Nullable
+                    OffsetDateTime deadline)
+            throws IOException {
+        return api.runTransfer(client -> {
+            NewTransfer transfer = options.toNewTransfer(transactionId);
+            return client.createTransfer(deadline == null ? transfer : transfer.withDeadline(deadline.toInstant()));
+        });
     }
 
     @Command(name = "hold", description = "Hold an amount until it is accepted, rejected or expired.")
@@ -86,7 +108,7 @@ public final class TransferCommand {
             @Option(names = "--voidable", description = "Let the payer's participant void the hold.") boolean voidable)
             throws IOException {
         return api.runTransfer(
-                client -> client.createHold(options.toNewTransfer().withVoidable(voidable)));
+                client -> client.createHold(options.toNewTransfer(null).withVoidable(voidable)));
     }
 
     @Command(name = "holds", description = "List open holds.")
@@ -236,6 +258,23 @@ public final class TransferCommand {
             cursor = page.nextCursor();
         } while (cursor != null && matches.size() < MIN_PRINTED_MATCH_COUNT);
         return new KeyMatchPage(matches, cursor);
+    }
+
+    @Command(name = "find", description = "Read a transfer by its transaction id.")
+    int findTransfer(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "TRANSACTION_ID") String transactionId,
+            @Option(
+                            names = "--participant",
+                            paramLabel = "NAME",
+                            description = "The payer's bank. Default: the caller.")
+                    @Nullable
+                    String participant)
+            throws IOException {
+        return api.runOperation(
+                client -> client.getTransferByTransactionId(participant, transactionId),
+                ResultTables::formatTransfer,
+                _ -> true);
     }
 
     @Command(name = "get", description = "Read a transfer by id, or by key if --payer is given.")

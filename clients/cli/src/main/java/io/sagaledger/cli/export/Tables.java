@@ -47,7 +47,8 @@ final class Tables {
             ofTransfer("leg", INTEGER, Transfer::leg),
             ofTransfer("window", INTEGER, Transfer::window),
             ofTransfer("payer_alias_hash", IDENTIFIER, Transfer::payerAliasHash),
-            ofTransfer("payee_alias_hash", IDENTIFIER, Transfer::payeeAliasHash));
+            ofTransfer("payee_alias_hash", IDENTIFIER, Transfer::payeeAliasHash),
+            ofTransfer("transaction_id", USER_TEXT, Transfer::transactionId));
 
     private static final List<Column<EntryRow>> FIRST_ENTRY_COLUMNS = List.of(
             new Column<>("account", INTEGER, EntryRow::account),
@@ -120,6 +121,7 @@ final class Tables {
                         null,
                         null,
                         row.entry().window(),
+                        null,
                         null,
                         null,
                         List.of()));

@@ -48,6 +48,12 @@ public interface ReplicatedStateMachine {
     /** Applies the next message of the channel from {@code sourceShard}. */
     void applyMessage(int sourceShard, MachineMessage message);
 
+    /**
+     * Shows the owner's machine a message that its source has committed, one commit before it is applied. The machine may emit
+     * {@link Effect.CallEndpoint} for it, changes no replicated state, and does not advance {@code message}.
+     */
+    default void onMessageProposed(ByteReader message) {}
+
     ChannelReconciler getChannelReconciler();
 
     /** Fires up to {@code maxCount} due timers in deadline order, unless {@code epoch} is stale. */

@@ -222,6 +222,7 @@ final class Owner implements CallOwner, ChannelProposer {
 
     @Override
     public void addMessage(int source, long sequence, ByteReader content) {
+        ports.getMachine().onMessageProposed(content);
         entry.addMessage(source, sequence, content);
         proposeIfFull();
     }

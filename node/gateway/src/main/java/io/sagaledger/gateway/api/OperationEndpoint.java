@@ -100,7 +100,8 @@ final class OperationEndpoint {
         FieldSet parameterFields = operation.route().parameterFields();
         request.pathParameters().forEach((name, value) -> fields.putParameter(name, value, parameterFields));
         RequestHead head = request.exchange().getHead();
-        if (keyInHeader && !(operation.isFenced() && head.idempotencyKeys().isEmpty())) {
+        boolean isKeyOptional = operation.isFenced() || fields.hasValue(Field.TRANSACTION_ID);
+        if (keyInHeader && !(isKeyOptional && head.idempotencyKeys().isEmpty())) {
             fields.putKeyHeader(decodeKey(head));
         }
         if (head.ifMatch() != null && parameterFields.contains(Field.IF_MATCH)) {

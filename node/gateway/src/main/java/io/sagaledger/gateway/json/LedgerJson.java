@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerJson {
     private static final byte[] START_WITH_ID = encodeTemplate("{'id':");
     private static final byte[] KEY = encodeTemplate(",'key':");
+    private static final byte[] TRANSACTION_ID = encodeTemplate(",'transaction_id':");
     private static final byte[] PAYER = encodeTemplate(",'payer':");
     private static final byte[] PAYEE = encodeTemplate(",'payee':");
     private static final byte[] PAYER_PARTICIPANT = encodeTemplate(",'payer_participant':");
@@ -122,6 +123,9 @@ public final class LedgerJson {
         output.writeTransferId(START_WITH_ID, transfer.id());
         output.writeTemplate(KINDS[transfer.kind().ordinal()]);
         output.writeKey(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.packedKey() : null);
+        if (transfer.isTransactionIdVisibleTo(viewer)) {
+            output.writeKey(TRANSACTION_ID, transfer.packedKey());
+        }
         writeAccountId(output, PAYER, transfer.payer());
         writeAccountId(output, PAYEE, transfer.payee());
         output.writeParticipant(PAYER_PARTICIPANT, transfer.payer() == 0 ? 0 : transfer.payerParticipantId());

@@ -132,7 +132,7 @@ public final class OperationExecutor {
         }
         source.getQueue().acquireOperation(start.startNanos(), canWait);
         try {
-            if (operation.route().handler() instanceof RowHandler handler) {
+            if (operation.route().handler() instanceof RowHandler handler && handler.isRow(fields)) {
                 submitRow(start, handler.parseRow(fields, requestRow));
             } else {
                 var execution = new Execution(start);

@@ -55,6 +55,7 @@ final class ApprovalCodec implements LineEncoder {
     private static final byte[] REFERENCE = JsonOutput.encodeTemplate(",'reference':");
     private static final byte[] METADATA = JsonOutput.encodeTemplate(",'metadata':");
     private static final byte[] KEY = JsonOutput.encodeTemplate(",'key':");
+    private static final byte[] TRANSACTION_ID = JsonOutput.encodeTemplate(",'transaction_id':");
     private static final byte[] GROUP_ID = JsonOutput.encodeTemplate(",'group_id':");
     private static final byte[] LEG = JsonOutput.encodeTemplate(",'leg':");
     private static final byte[] REFUND_OF = JsonOutput.encodeTemplate(",'refund_of':");
@@ -120,6 +121,11 @@ final class ApprovalCodec implements LineEncoder {
             output.writeTemplate(NO_METADATA);
         } else {
             output.writeMetadata(METADATA, details.attributes().metadata());
+        }
+        // See TransferView.isTransactionIdVisibleTo.
+        if (details.attributes().hasTransactionId()
+                && (role == ApprovalRole.PAYER || !details.attributes().isUnclaimed())) {
+            output.writeKey(TRANSACTION_ID, details.key());
         }
         if (role == (description.kind() == TransferKind.RECALL ? ApprovalRole.PAYEE : ApprovalRole.PAYER)) {
             output.writeKey(KEY, details.key());

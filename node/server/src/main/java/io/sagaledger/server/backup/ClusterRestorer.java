@@ -152,7 +152,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                                     options.isFullBackup()
                                             ? catalog
                                             : options.baseCatalogs().get(shard),
-                                    retention.getKeyCutoffMillis(restoreMillis),
+                                    retention.getClaimCutoffMillis(restoreMillis),
                                     PaymentProtocol.RECORD_TIME_READER);
                 }
             });

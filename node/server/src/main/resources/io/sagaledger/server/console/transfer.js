@@ -70,6 +70,7 @@ export function createTransferDetails(transfer) {
       ...(transfer.refund_of === undefined ? {} : { "Refund of": createSearchLink(transfer.refund_of) }),
       ...(transfer.group_id === undefined ? {} : { Group: createSearchLink(transfer.group_id) }),
       Key: transfer.key ?? UNKNOWN_VALUE,
+      ...(transfer.transaction_id && { "Transaction id": transfer.transaction_id }),
       ...(transfer.reference === undefined ? {} : { Reference: transfer.reference }),
       ...(transfer.reason_code ? { "Reason code": transfer.reason_code } : {}),
       ...(transfer.window === undefined ? {} : { Window: String(transfer.window) }),

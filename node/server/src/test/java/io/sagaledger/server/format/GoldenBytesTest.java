@@ -310,7 +310,8 @@ class GoldenBytesTest {
                 generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
             if ((featureLevel > FeatureLevel.LEVEL_2 || step.getCode() <= LAST_LEVEL_2_STEP_CODE)
                     && (featureLevel > FeatureLevel.LEVEL_4 || step != Step.Name.RESERVE_CAP)
-                    && (step != Step.Name.RECALL || kind == TransferKind.RECALL)) {
+                    && (step != Step.Name.RECALL || kind == TransferKind.RECALL)
+                    && step != Step.Name.CLAIM) {
                 transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
             }
         }

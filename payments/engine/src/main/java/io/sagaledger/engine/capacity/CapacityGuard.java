@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.settings.ReplicatedSettings;
@@ -49,6 +50,9 @@ public final class CapacityGuard {
 
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
+
+    /** The row and index entry of a claim. */
+    private static final int CLAIM_BYTES = 36;
 
     /** The recent history that the keys of a participant's restrictions may add beyond its share: over 5,000 with a UUID as the key. */
     private static final long RESTRICTION_RESERVE_BYTES = 1 << 20;
@@ -129,6 +133,8 @@ public final class CapacityGuard {
                 Response.Problem problem = checkSaga(principal, participantId, unappliedCount);
                 yield problem != null ? problem : checkHistory(principal, participantId, unappliedCount);
             }
+            case ClaimTransaction claim
+            when !claim.hasStartedTransfer() -> checkHistory(principal, participantId, unappliedCount);
             case Deposit _, Withdraw _ -> checkHistory(principal, participantId, unappliedCount);
             case CreateAccount creation -> {
                 // An account adds to every checkpoint.
@@ -363,12 +369,21 @@ public final class CapacityGuard {
 
     /** Counts a transfer that passed {@link #checkHistory}, with texts of {@code detailBytes}. */
     public void recordTransfer(int participantId, int detailBytes) {
+        recordHistory(participantId, HISTORY_BYTES + detailBytes);
+    }
+
+    public void recordClaim(int participantId) {
+        recentHistory.advanceTime(context.getTimeMillis());
+        recordHistory(participantId, CLAIM_BYTES);
+    }
+
+    private void recordHistory(int participantId, int bytes) {
         if (context.getRules().countsRecentHistory()) {
-            recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
+            recentHistory.addBytes(participantId, bytes);
         }
         if (context.getRules().limitsRecentGrowth()) {
             dailyHistory.advanceTime(context.getTimeMillis());
-            dailyHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
+            dailyHistory.addBytes(participantId, bytes);
         }
     }
 

@@ -174,6 +174,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a snapshot has the grants of transaction ids. */
+    public boolean hasTransactionIds() {
+        return isAtLeast(LEVEL_5);
+    }
+
     /** Returns whether transfers and entries are stamped with a settlement window, and a snapshot has the windows. */
     public boolean hasWindows() {
         return isAtLeast(LEVEL_5);

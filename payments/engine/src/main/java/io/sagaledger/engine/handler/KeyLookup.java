@@ -14,8 +14,10 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
@@ -110,7 +112,14 @@ public final class KeyLookup implements KeyScope {
 
     /** Refuses an unused key that two routes could see as two keys. */
     Response.@Nullable Problem validateNewKey(Request.KeyedWrite write) {
-        return state.context.getRules().normalizesKeys() ? checkPortable(getStoredKey(write)) : null;
+        Response.Problem problem =
+                state.context.getRules().normalizesKeys() ? checkPortable(getStoredKey(write)) : null;
+        // No header carries a transaction id.
+        return problem != null
+                        && write instanceof CreateTransfer transfer
+                        && transfer.attributes().hasTransactionId()
+                ? null
+                : problem;
     }
 
     static Response.@Nullable Problem checkPortable(PackedKey key) {
@@ -145,8 +154,10 @@ public final class KeyLookup implements KeyScope {
 
     static ApplyResult answerRetry(Request.KeyedWrite write, TransferRecord stored) {
         Response.Transfer original = stored.toResponse();
+        // The retry's worker resolves a missing claim, because the original's may have stopped.
+        int stateMask = original.attributes().isUnclaimed() ? TransferState.ALL_MASK : write.getAnsweredStateMask();
         return write.isRetryOf(original)
-                ? TransferResults.awaitState(original, write.getAnsweredStateMask())
+                ? TransferResults.awaitState(original, stateMask)
                 : new ApplyResult.Ready(new Response.Problem(
                         ErrorCode.IDEMPOTENCY_KEY_REUSED,
                         "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"

@@ -55,6 +55,10 @@ import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -102,6 +106,8 @@ public final class OperationHandlers {
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
     private final RecallLookup recallLookup;
+    private final TransactionClaims claims;
+    private final ClaimHolders claimHolders;
     private final AuditLog auditLog;
     private final TransferGroups groups;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
@@ -124,6 +130,8 @@ public final class OperationHandlers {
         var groupQueries = new GroupQueries(state, history);
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
+        claimHolders = new ClaimHolders(state, history, engine, transfers);
+        claims = new TransactionClaims(state, history, claimHolders);
         var historyQueries = new HistoryQueries(state);
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
@@ -144,6 +152,10 @@ public final class OperationHandlers {
         addHandler(RetryLeg.SPEC, (_, request) -> starter.retryLeg(request));
         addHandler(GetTransferGroup.SPEC, groupQueries::getGroup);
         addHandler(AwaitGroupMovements.SPEC, groupQueries::awaitMovements);
+        addHandler(ClaimTransaction.SPEC, claims::applyClaim);
+        addHandler(GetClaim.SPEC, claims::getClaim);
+        addHandler(FindClaimHolder.SPEC, claimHolders::findHolder);
+        addHandler(ResolveClaim.SPEC, claimHolders::resolveClaim);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
         addHandler(VoidHold.SPEC, decisions::voidHold);
@@ -222,6 +234,10 @@ public final class OperationHandlers {
         return groups;
     }
 
+    public ClaimHolders getClaimHolders() {
+        return claimHolders;
+    }
+
     public boolean hasHandler(OperationSpec<?> spec) {
         return handlersByCode[spec.code()] != null;
     }
@@ -252,6 +268,7 @@ public final class OperationHandlers {
     public KeyScope getKeyScope(Request write) {
         return switch (write) {
             case FencedWrite _ -> fencedWrites;
+            case ClaimTransaction _ -> claims;
             case CreateRecall _ -> recallLookup;
             default -> keys;
         };

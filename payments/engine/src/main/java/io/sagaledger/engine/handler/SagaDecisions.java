@@ -28,6 +28,7 @@ import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.settings.ReplicatedSettings;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -166,11 +167,11 @@ final class SagaDecisions {
     }
 
     /** Returns why an approved saga may not continue, or null. Either participant can have been suspended while it waited. */
-    private @Nullable Reason checkSuspension(Saga saga) {
-        if (state.settings.isSuspended(saga.getPayerParticipantId()) && !saga.isExemptFromSuspension()) {
+    static @Nullable Reason checkSuspension(Saga saga, ReplicatedSettings settings) {
+        if (settings.isSuspended(saga.getPayerParticipantId()) && !saga.isExemptFromSuspension()) {
             return Reason.PAYER_SUSPENDED;
         }
-        return state.settings.isSuspended(saga.getPayeeParticipantId()) ? Reason.PAYEE_SUSPENDED : null;
+        return settings.isSuspended(saga.getPayeeParticipantId()) ? Reason.PAYEE_SUSPENDED : null;
     }
 
     ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {
@@ -219,7 +220,7 @@ final class SagaDecisions {
                     saga,
                     StepResult.ofCheck(
                             request.approved()
-                                    ? checkSuspension(saga)
+                                    ? checkSuspension(saga, state.settings)
                                     : request.role().getDeclineReason()));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) || saga.getDefinition().isLeg()) {

@@ -33,6 +33,7 @@ import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
@@ -115,6 +116,9 @@ final class SagaStarter {
                     "currency=%s differs from the currency %s of payer=%d"
                             .formatted(request.currency(), payer.getCurrency(), payer.getId())));
         }
+        if (state.context.getTimeMillis() >= request.deadlineMillis() && !retriesLostDebit(request)) {
+            return new ApplyResult.Ready(Problems.createDeadlinePassed(request.deadlineMillis()));
+        }
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId(), request);
         if (refusal != null) {
             return refusal;
@@ -135,10 +139,38 @@ final class SagaStarter {
                 null,
                 request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
+        saga.setDeadlineMillis(request.computeDeadlineMillis(state.context.getTimeMillis()));
         if (attested) {
             saga.markPayeeAttested(attestation.participantId());
         } else if (hinted) {
             saga.setPayeeParticipantId(attestation.participantId());
+        }
+        return request.attributes().hasTransactionId()
+                ? runClaimingSaga(caller, request, saga)
+                : runSaga(caller, request, saga);
+    }
+
+    /** The payee has the money of such a transfer, so its deadline must not prevent the repair. */
+    private boolean retriesLostDebit(CreateTransfer request) {
+        return state.losses.listByKeyHash(keys.hashKey(request)).stream()
+                .anyMatch(loss ->
+                        loss.transfer().debitMissing() && (loss.isListed() || loss.state() == Loss.State.BOOKED));
+    }
+
+    /** Runs the new saga of a transfer with a transaction id. */
+    private ApplyResult runClaimingSaga(Caller caller, CreateTransfer request, Saga saga) {
+        if (state.claimGrants.tryTakeEarlyGrant(saga)) {
+            return runSaga(caller, request, saga);
+        }
+        saga.setDefinition(SagaDefinitions.getUnclaimedDefinition(saga.getDefinition()));
+        // No claim accompanies the operator's request. A duplicate must not be reported as lacking funds.
+        if (!request.isClaimChecked()
+                && (caller.principal().isOperator() || saga.getPayee() == 0 || engine.checkFirstStep(saga) != null)) {
+            return new ApplyResult.Ready(TransactionIds.CLAIM_CHECK_REQUIRED);
+        }
+        if (request.isDuplicate() && !retriesLostDebit(request)) {
+            engine.continueSaga(saga, StepResult.ofCheck(Reason.DUPLICATE_TRANSACTION));
+            return TransferResults.awaitState(state.context, caller, saga, request.getAnsweredStateMask());
         }
         return runSaga(caller, request, saga);
     }

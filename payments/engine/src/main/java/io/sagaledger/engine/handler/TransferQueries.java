@@ -63,12 +63,17 @@ final class TransferQueries {
             // The caller may have seen the credit already. The reply of the payee's shard tells whether it is the
             // payee's participant.
             return new ApplyResult.Pending(
-                    saga.getSequence(),
-                    changed -> ((Response.Transfer) changed).isVisibleTo(principal)
-                            ? changed
-                            : Problems.TRANSFER_NOT_FOUND);
+                    saga.getSequence(), changed -> showChange((Response.Transfer) changed, principal));
         }
         return showAsRowIfVisible(saga, principal);
+    }
+
+    /** Returns null while the transfer still waits for the claim of its transaction id. */
+    private static @Nullable Response showChange(Response.Transfer changed, Principal principal) {
+        if (changed.attributes().isUnclaimed() && !changed.state().isTerminal()) {
+            return null;
+        }
+        return changed.isVisibleTo(principal) ? changed : Problems.TRANSFER_NOT_FOUND;
     }
 
     ApplyResult getRefundOriginal(Caller caller, GetRefundOriginal request) {

@@ -27,7 +27,8 @@ final class TransferResults {
         if (TransferState.CREDITING.isIn(stateMask) && isSettledOnAttestation(context, saga)) {
             return showAsRow(context, saga.copyAsCrediting());
         }
-        return saga.getState().isIn(stateMask)
+        boolean awaitsClaim = saga.isUnclaimed() && (stateMask & TransferState.CLAIM_OVERDUE_BIT) != 0;
+        return saga.getState().isIn(stateMask) && !awaitsClaim
                 ? showAsRow(context, saga)
                 : new ApplyResult.AwaitingState(saga.getSequence(), stateMask);
     }

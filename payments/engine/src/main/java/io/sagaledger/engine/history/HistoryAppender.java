@@ -5,7 +5,9 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.ShardWindows;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PositionTable;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryWriter;
@@ -162,6 +164,19 @@ public final class HistoryAppender {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    public void appendClaim(long keyHash, PackedKey transactionId, Response.Claim claim) {
+        ClaimRecord.fillRow(claim, transactionId, context.getTimeMillis(), transferRow);
+        long offset =
+                history.appendIndexedRow(keyHash, ClaimRecord.ROW_TYPE, transferRow, ClaimRecord.WIDTH, NO_DETAILS);
+        context.getStateHash().add(offset + keyHash, transferRow, ClaimRecord.WIDTH);
+    }
+
+    /** Like {@link #findRecentTransfer}. */
+    public Response.@Nullable Claim findRecentClaim(
+            long keyHash, int participantId, PackedKey transactionId, long cutoffMillis) {
+        return ClaimRecord.findFirst(history.findRecentRecords(keyHash), participantId, transactionId, cutoffMillis);
     }
 
     public void appendUpdateKey(long keyHash, UpdateKeyRecord update) {

@@ -35,6 +35,9 @@ public final class StoredTransferRow {
     /** Returns the predictor that is right for every key that is a UUID in the row. */
     public static KeyHashPredictor createKeyHashPredictor(KeyHasher hasher) {
         return row -> {
+            if (row[STAMP_NUMBERS] == ClaimRecord.MARKER) {
+                return 0;
+            }
             int start = getStampsEnd(getStampCount(row[STAMP_NUMBERS]));
             long highBits = row[start + KEY_HIGH_INDEX];
             long lowBits = row[start + KEY_LOW_INDEX];

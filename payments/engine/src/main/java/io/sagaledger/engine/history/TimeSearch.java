@@ -71,10 +71,13 @@ public final class TimeSearch {
         return timeMillis[0] == NO_TIME ? Long.MAX_VALUE : timeMillis[0];
     }
 
-    /** Implements {@link RecordTimeReader}. It includes the operator's writes, sealed windows and the keys of updates, because a shard may have no other records. */
+    /** Implements {@link RecordTimeReader}. It includes the operator's writes, sealed windows, claims and the keys of updates, because a shard may have no other records. */
     public static long readAppendMillis(HistoryRecord record) {
         if (OperatorWriteRecord.isOperatorWrite(record)) {
             return OperatorWriteRecord.readTimeMillis(record);
+        }
+        if (record.rowType() == ClaimRecord.ROW_TYPE) {
+            return ClaimRecord.getTimeMillis(record);
         }
         WindowRecord window = WindowRecord.readIfWindow(record);
         if (window != null) {

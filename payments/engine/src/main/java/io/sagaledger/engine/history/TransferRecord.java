@@ -1,5 +1,6 @@
 package io.sagaledger.engine.history;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.ApprovalRole;
@@ -14,6 +15,7 @@ import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
+import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferResponseRow;
@@ -136,6 +138,11 @@ public class TransferRecord {
                 != 0;
     }
 
+    /** Returns whether outputs show that the payee's participant was asked. */
+    protected boolean isCreditApprovalReported() {
+        return isApprovalRequested(ApprovalRole.PAYEE);
+    }
+
     public final void markApprovalRequested(ApprovalRole role) {
         (role == ApprovalRole.PAYER ? TransferRow.APPROVAL_REQUESTED : TransferRow.CREDIT_APPROVAL_REQUESTED)
                 .set(values, 1);
@@ -203,13 +210,22 @@ public class TransferRecord {
     }
 
     public final SagaDetails getDetails() {
-        return details != null
-                ? SagaDetails.decode(details)
+        return decodeDetails(details);
+    }
+
+    private SagaDetails decodeDetails(byte @Nullable [] encoded) {
+        return encoded != null
+                ? SagaDetails.decode(encoded)
                 : new SagaDetails(
                         new PackedKey(
                                 TransferRow.KEY_HIGH_BITS.get(values), TransferRow.KEY_LOW_BITS.get(values), null),
                         null,
                         null);
+    }
+
+    /** Like {@code getDetails().key()}, but decodes no other detail. */
+    public final PackedKey getKey() {
+        return details == null ? getDetails().key() : PackedKey.readFrom(new ByteReader(details));
     }
 
     /** Returns the details that the row does not hold. The caller must not modify them. */
@@ -253,6 +269,18 @@ public class TransferRecord {
     public final int getRetainedDetailBytes() {
         IsoData iso = findIso();
         return getDetailBytes() - (iso == null ? 0 : iso.paymentDetails().length);
+    }
+
+    /** Returns the encoded details that a response shows. */
+    protected byte @Nullable [] getReportedDetails() {
+        return details;
+    }
+
+    /** Returns {@link #getEncodedDetails} with the mark of a transfer that lacks the claim of its transaction id. */
+    protected final byte[] encodeUnclaimedDetails() {
+        SagaDetails current = getDetails();
+        return current.withAttributes(current.attributes().withTransactionIdState(TransactionIdState.UNCLAIMED))
+                .encode();
     }
 
     /** Returns the length of the encoded {@link #getDetails}. */
@@ -379,11 +407,11 @@ public class TransferRecord {
                         principal,
                         getPayerParticipantId(),
                         getPayeeParticipantId(),
-                        hasStep(Step.Name.CREDIT) || isApprovalRequested(ApprovalRole.PAYEE));
+                        hasStep(Step.Name.CREDIT) || isCreditApprovalReported());
     }
 
     public final Response.Transfer toResponse() {
-        SagaDetails decoded = getDetails();
+        SagaDetails decoded = decodeDetails(getReportedDetails());
         return new Response.Transfer(
                 getId(),
                 getKind(),
@@ -404,7 +432,7 @@ public class TransferRecord {
                 StepStamps.listSteps(
                         TransferRow.STAMP_NUMBERS.get(values), new Row(values, 0), TransferRow.getColumnCount(0)),
                 decoded.attributes(),
-                isApprovalRequested(ApprovalRole.PAYEE),
+                isCreditApprovalReported(),
                 getReportedWindow());
     }
 
@@ -415,17 +443,15 @@ public class TransferRecord {
                         TransferRow.STAMP_COUNT.get(values));
         TransferResponseRow.setIdentity(target, shard, getSequence(), getKeyHash(), getKind());
         TransferResponseRow.setDetails(
-                target, TransferRow.KEY_HIGH_BITS.get(values), TransferRow.KEY_LOW_BITS.get(values), details);
+                target,
+                TransferRow.KEY_HIGH_BITS.get(values),
+                TransferRow.KEY_LOW_BITS.get(values),
+                getReportedDetails());
         TransferResponseRow.setParties(
                 target, getPayer(), getPayee(), getPayerParticipantId(), getReportedPayeeParticipantId());
         TransferResponseRow.setAmounts(target, getCurrencyNumber(), getAmount(), getReportedFee(), getCapturedAmount());
         TransferResponseRow.setProgress(
-                target,
-                getState(),
-                getReason(),
-                isApprovalRequested(ApprovalRole.PAYEE),
-                getDeadlineMillis(),
-                getReportedWindow());
+                target, getState(), getReason(), isCreditApprovalReported(), getDeadlineMillis(), getReportedWindow());
     }
 
     /** Returns {@link Response.Transfer#UNKNOWN_PARTICIPANT} until the saga has reached its payee. */
@@ -437,7 +463,7 @@ public class TransferRecord {
     private boolean hasOnlyAttestedPayee() {
         if (getKind() != TransferKind.TRANSFER
                 || hasStep(Step.Name.CREDIT)
-                || isApprovalRequested(ApprovalRole.PAYEE)
+                || isCreditApprovalReported()
                 || (details != null && getDetails().attributes().group() != null)) {
             return false;
         }

@@ -14,7 +14,7 @@ public sealed interface Message extends MachineMessage {
     non-sealed interface ForCap extends Message {}
 
     /** A frequent message. It is a view of its row, which a log entry stores in columns. */
-    sealed interface WithRow extends Message permits Credit, StepRequest, StepReply {
+    sealed interface WithRow extends Message permits ClaimGrant, Credit, StepRequest, StepReply {
         Row row();
     }
 

@@ -12,6 +12,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Operations;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of a {@link Message}: a type code, then the components in order. The channel stores the length.  */
 public final class MessageCodec implements RecordFormat<Message> {
@@ -31,6 +32,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int STEP_REQUEST = 12;
     private static final int STEP_REPLY = 13;
     private static final int CREDIT = 60;
+    private static final int CLAIM_GRANT = 80;
     private static final int SETTINGS_SNAPSHOT = 20;
     private static final int QUOTA_REQUEST = 21;
     private static final int QUOTA_GRANT = 22;
@@ -55,6 +57,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     public static void writeMessage(Message message, ByteWriter writer) {
         switch (message) {
             case Credit credit -> writeRow(CREDIT, credit, writer);
+            case ClaimGrant grant -> writeRow(CLAIM_GRANT, grant, writer);
             case StepRequest request -> writeRow(STEP_REQUEST, request, writer);
             case StepReply reply -> writeRow(STEP_REPLY, reply, writer);
             case Message.ForCap cap -> ((CapMessage) cap).writeTo(writer);
@@ -182,6 +185,13 @@ public final class MessageCodec implements RecordFormat<Message> {
         INSTANCE.getLayout(typeCode).writeRow(message.row(), writer);
     }
 
+    /** Returns null if {@code message} has another type. Does not advance it. */
+    public static @Nullable ClaimGrant readIfClaimGrant(ByteReader message) {
+        return message.getArray()[message.getPosition()] == CLAIM_GRANT
+                ? (ClaimGrant) readMessage(message.duplicate())
+                : null;
+    }
+
     public static Message readMessage(ByteReader reader) {
         return INSTANCE.readBody(reader.readByte(), reader);
     }
@@ -190,6 +200,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     public RowLayout getLayout(int typeCode) {
         return switch (typeCode) {
             case CREDIT -> Credit.LAYOUT;
+            case CLAIM_GRANT -> ClaimGrant.LAYOUT;
             case STEP_REQUEST -> StepRequest.LAYOUT;
             case STEP_REPLY -> StepReply.LAYOUT;
             default -> RowLayout.EMPTY;
@@ -200,6 +211,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     public Message decodeRecord(int typeCode, Row row, ByteReader tail) {
         return switch (typeCode) {
             case CREDIT -> new Credit(row);
+            case CLAIM_GRANT -> new ClaimGrant(row);
             case STEP_REQUEST -> new StepRequest(row);
             case STEP_REPLY -> new StepReply(row);
             default -> readComponents(typeCode, tail);

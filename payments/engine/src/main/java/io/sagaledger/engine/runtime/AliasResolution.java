@@ -91,13 +91,14 @@ final class AliasResolution {
             call.sendResponse(PAYER_NOT_FOUND);
             return;
         }
-        call.submitWrite(transfer.withResolvedAliases(new ResolvedAliases(payer, payee)), _ -> true, response -> {
-            if (Problems.STALE_ALIAS.equals(response) && call.getAgeNanos() < TIMEOUT_NANOS) {
-                rejectionCount++;
-                resolveAliases();
-            } else {
-                call.sendResponse(response);
-            }
-        });
+        ClaimResolution.submitTransfer(
+                transfer.withResolvedAliases(new ResolvedAliases(payer, payee)), call, _ -> true, response -> {
+                    if (Problems.STALE_ALIAS.equals(response) && call.getAgeNanos() < TIMEOUT_NANOS) {
+                        rejectionCount++;
+                        resolveAliases();
+                    } else {
+                        call.sendResponse(response);
+                    }
+                });
     }
 }

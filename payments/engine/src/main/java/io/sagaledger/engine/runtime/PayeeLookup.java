@@ -36,12 +36,21 @@ enum PayeeLookup implements WriteLookup {
 
     @Override
     public boolean needsResolution(RequestRow write) {
-        return write.getTypeCode() == CreateTransfer.SPEC.code()
-                && ((CreateTransfer) write.viewRequest(RequestFormat.INSTANCE)).needsResolution();
+        if (write.getTypeCode() != CreateTransfer.SPEC.code()
+                && write.getTypeCode() != CreateTransfer.ATTESTED_TYPE_CODE) {
+            return false;
+        }
+        var transfer = (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE);
+        return transfer.needsResolution() || transfer.attributes().hasTransactionId();
     }
 
     @Override
     public void resolveWrite(MachineRequest write, WriteCall call) {
-        new AliasResolution((CreateTransfer) write, call).resolveAliases();
+        var transfer = (CreateTransfer) write;
+        if (transfer.needsResolution()) {
+            new AliasResolution(transfer, call).resolveAliases();
+        } else {
+            ClaimResolution.submitTransfer(transfer, call, _ -> true, call::sendResponse);
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountResponseRow;
 import io.sagaledger.model.AliasAttestationRow;
 import io.sagaledger.model.AttestationRow;
+import io.sagaledger.model.ClaimResponseRow;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
@@ -37,7 +38,7 @@ enum SettlementDisclosure implements DisclosureRules {
         switch (response.getTypeCode()) {
             case TransferResponseRow.TYPE_CODE -> addTransfer(new TransferResponseRow(response), credits);
             case AccountResponseRow.TYPE_CODE -> credits.addEntity(AccountResponseRow.getId(response), ANY_TIME);
-            case AttestationRow.TYPE_CODE, AliasAttestationRow.TYPE_CODE -> {}
+            case AttestationRow.TYPE_CODE, AliasAttestationRow.TYPE_CODE, ClaimResponseRow.TYPE_CODE -> {}
             default -> credits.addAll();
         }
     }
@@ -67,6 +68,7 @@ enum SettlementDisclosure implements DisclosureRules {
                     Response.Alias _,
                     Response.AliasPage _,
                     Response.AccountProfile _,
+                    Response.Claim _,
                     Response.FoundTerms _,
                     Response.KeyMatchPage _,
                     Response.GroupStatus _,

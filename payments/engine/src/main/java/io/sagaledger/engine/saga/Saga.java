@@ -11,6 +11,7 @@ import io.sagaledger.ledger.Money;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.NetDebitCap;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -188,6 +189,31 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         return NetDebitCap.toId(getPayerParticipantId(), getCurrencyNumber());
     }
 
+    /** Returns whether the saga has a transaction id, and has not learnt that it holds its claim. */
+    public boolean isUnclaimed() {
+        return getDefinition().awaitsClaim() && getState() == TransferState.APPROVING;
+    }
+
+    @Override
+    protected byte @Nullable [] getReportedDetails() {
+        return isUnclaimed() ? encodeUnclaimedDetails() : details;
+    }
+
+    /** A duplicate never becomes visible to the payee's participant. */
+    @Override
+    protected boolean isCreditApprovalReported() {
+        return super.isCreditApprovalReported() && !isUnclaimed();
+    }
+
+    /** Precedes the compensation of an unclaimed saga. No endpoint is called for a duplicate, so none is told of its end. */
+    void markEndedUnclaimed(Reason reason) {
+        details = encodeUnclaimedDetails();
+        if (reason == Reason.DUPLICATE_TRANSACTION) {
+            TransferRow.APPROVAL_REQUESTED.set(values, 0);
+            TransferRow.CREDIT_APPROVAL_REQUESTED.set(values, 0);
+        }
+    }
+
     public StepDefinition getCurrentStep() {
         return getDefinition().getStep(getStepIndex());
     }
@@ -217,7 +243,8 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
     /** Returns whether a reply that is on its way can tell who holds the payee, or let the payee's participant see the saga. */
     public boolean isResolvingPayee() {
         if (!isWaitingFor(StepKind.REMOTE)) {
-            return false;
+            // The owner calls an endpoint one commit before the saga has its claim.
+            return isUnclaimed() && isApprovalRequested(ApprovalRole.PAYEE);
         }
         boolean creditsUnasked = getKind() != TransferKind.HOLD
                 && getKind() != TransferKind.RECALL

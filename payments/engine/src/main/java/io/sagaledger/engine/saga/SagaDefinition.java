@@ -21,6 +21,7 @@ public final class SagaDefinition implements Coded {
     private final StepDefinition[] steps;
     private final int pivotIndex;
     private final boolean leg;
+    private final boolean awaitsClaim;
 
     final CompletionAction[] completionActions;
 
@@ -36,6 +37,7 @@ public final class SagaDefinition implements Coded {
         this.steps = steps.clone();
         pivotIndex = getStepIndex(pivot);
         leg = Arrays.stream(steps).anyMatch(step -> step.name() == Step.Name.COMMIT);
+        awaitsClaim = Arrays.stream(steps).anyMatch(step -> step.kind() == StepKind.AWAIT_CLAIM);
         completionActions = Arrays.stream(steps)
                 .map(StepDefinition::action)
                 .filter(CompletionAction.class::isInstance)
@@ -79,6 +81,11 @@ public final class SagaDefinition implements Coded {
     /** Returns whether the saga is a leg of a transfer group. */
     public boolean isLeg() {
         return leg;
+    }
+
+    /** Returns whether the saga lacks the claim of its transaction id. It changes to another definition once it has that. */
+    public boolean awaitsClaim() {
+        return awaitsClaim;
     }
 
     public int getStepCount() {

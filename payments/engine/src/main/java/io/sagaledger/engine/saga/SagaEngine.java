@@ -89,6 +89,9 @@ public final class SagaEngine {
                             .formatted(
                                     saga.getCurrentStep().name(), saga.getId().toApiString(), reason));
         }
+        if (saga.isUnclaimed()) {
+            saga.markEndedUnclaimed(reason);
+        }
         saga.setReason(reason);
         // A local step that refuses has had no effect, whereas a waiting step may have had one.
         int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.getStepIndex() - 1 : saga.getStepIndex();
@@ -110,14 +113,20 @@ public final class SagaEngine {
         return overdue;
     }
 
-    /** Stops the timer of each overdue saga that satisfies {@code isDeferred}, and expires the others. */
+    /** Stops the timer of each overdue saga that satisfies {@code isDeferred}, and expires the others. See also {@link OverdueClaim}. */
     public void expireOverdueSagas(int maxCount, Predicate<Saga> isDeferred) {
         for (int count = 0; count < maxCount; count++) {
             Saga saga = sagas.findOverdue();
             if (saga == null) {
                 return;
             }
-            if (isDeferred.test(saga)) {
+            if (context.getTimeMillis() < saga.getDeadlineMillis()
+                    && saga.getDetails().attributes().hasTransactionId()) {
+                sagas.setTimer(saga, saga.getDeadlineMillis());
+                if (saga.isUnclaimed()) {
+                    context.emitEffect(new OverdueClaim(saga));
+                }
+            } else if (isDeferred.test(saga)) {
                 sagas.setTimer(saga, SagaTable.STOPPED_TIMER_MILLIS);
             } else if (stepContext.legs().mayHaveVoted(saga)) {
                 sagas.setTimer(saga, SagaTable.STOPPED_TIMER_MILLIS);
@@ -238,9 +247,11 @@ public final class SagaEngine {
     /** Returns the calls of the sagas that wait for a verdict, in deadline order. */
     public List<ApprovalTask> listEndpointCalls() {
         List<ApprovalTask> calls = new ArrayList<>();
-        sagas.forEachActiveSaga(
-                (step, _) -> step.kind() == StepKind.CALL_ENDPOINT,
-                saga -> calls.add(((EndpointAction) saga.getCurrentStep().action()).createCall(saga)));
+        sagas.forEachActiveSaga((step, _) -> step.kind() == StepKind.CALL_ENDPOINT, saga -> {
+            if (mayCallEndpoint(saga)) {
+                calls.add(((EndpointAction) saga.getCurrentStep().action()).createCall(saga));
+            }
+        });
         // Activation order is nearly deadline order, so this takes about linear time.
         calls.sort(Comparator.comparingLong(ApprovalTask::deadlineMillis));
         return calls;
@@ -257,10 +268,20 @@ public final class SagaEngine {
             return callShards(saga, remoteAction);
         }
         storeWaitingSaga(saga);
-        if (action instanceof EndpointAction endpointAction) {
-            context.emitEffect(new Effect.CallEndpoint(() -> endpointAction.createCall(saga)));
-        }
+        callEndpoint(saga);
         return result;
+    }
+
+    /** Has the owner make the call for which {@code saga} waits, if there is one and it {@link #mayCallEndpoint}. */
+    public void callEndpoint(Saga saga) {
+        if (saga.getCurrentStep().action() instanceof EndpointAction action && mayCallEndpoint(saga)) {
+            context.emitEffect(new Effect.CallEndpoint(() -> action.createCall(saga)));
+        }
+    }
+
+    /** No bank is asked about a transfer that may be a duplicate. The result can differ between replicas. */
+    public boolean mayCallEndpoint(Saga saga) {
+        return !saga.isUnclaimed() || stepContext.claimGrants().isGrantProposed(saga);
     }
 
     /** Executes the step on the saga's own shard at once, and sends it to the others. */
@@ -321,12 +342,12 @@ public final class SagaEngine {
     /** Keeps the stamp of a step that has recorded that of another shard. */
     private void recordStep(Saga saga) {
         Step.Name name = saga.getCurrentStep().name();
-        if (!saga.hasStep(name)) {
+        if (!saga.hasStep(name) && name != Step.Name.CLAIM) {
             saga.setStep(name, context.getStamp());
         }
     }
 
-    private void storeWaitingSaga(Saga saga) {
+    public void storeWaitingSaga(Saga saga) {
         storeSaga(saga, Objects.requireNonNull(saga.getCurrentStep().waitingState()));
     }
 

@@ -12,6 +12,7 @@ import io.sagaledger.engine.cap.CapAllowances;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
+import io.sagaledger.engine.message.ClaimGrant;
 import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.RefundFilter;
@@ -26,6 +27,7 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.SettlementWindow;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -233,6 +235,17 @@ public final class SagaTable {
         List<Saga> matches = new ArrayList<>();
         var _ = keyIndex.findSlot(keyHash, slot -> !matches.add(loadSaga(slot)));
         return matches.stream().max(Comparator.comparingLong(Saga::getSequence)).orElse(null);
+    }
+
+    /** Returns the saga that {@code grant} names, if it {@link Saga#isUnclaimed}. It is valid only until the next command. */
+    public @Nullable Saga findUnclaimed(ClaimGrant grant) {
+        int slot = keyIndex.findSlot(grant.getKeyHash(), candidate -> {
+            Saga saga = loadSaga(candidate, reusedSaga);
+            return saga.isUnclaimed()
+                    && saga.getPayer() == grant.getAccount()
+                    && TransactionIds.computeFingerprint(saga.getKey()) == grant.getFingerprint();
+        });
+        return slot == SlotTable.NO_SLOT ? null : reusedSaga;
     }
 
     public @Nullable Saga findByKey(long keyHash, long account, PackedKey key) {
@@ -567,7 +580,11 @@ public final class SagaTable {
     private void updateIndexes(Saga saga, Row row, boolean couldExpire, boolean wasActive) {
         boolean canExpire = !saga.getState().isTerminal() && saga.isBeforePivot();
         if (canExpire && !couldExpire) {
-            deadlines.add(saga.slot, saga.getDeadlineMillis());
+            deadlines.add(
+                    saga.slot,
+                    saga.isUnclaimed()
+                            ? OverdueClaim.computeTimerMillis(context.getTimeMillis(), saga.getDeadlineMillis())
+                            : saga.getDeadlineMillis());
         } else if (!canExpire && couldExpire) {
             removeTimer(saga.slot);
         }

@@ -5,6 +5,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Stamp;
+import io.sagaledger.engine.table.ClaimGrants;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.CreditBarriers;
 import io.sagaledger.engine.table.CreditWatermarks;
@@ -28,6 +29,7 @@ public record StepContext(
         Predicate<Saga> hasPayeeNoticeCapacity,
         RefundCounters refunds,
         CapAllowances capAllowances,
+        ClaimGrants claimGrants,
         LegTracker legs,
         LossTable losses,
         CreditBarriers barriers,

@@ -12,5 +12,7 @@ public enum StepKind {
     AWAIT_DECISION,
 
     /** Allowance of a net debit cap, and before that the payee's participant if it is unknown. */
-    AWAIT_ALLOWANCE
+    AWAIT_ALLOWANCE,
+    /** The claim of the saga's transaction id. */
+    AWAIT_CLAIM
 }

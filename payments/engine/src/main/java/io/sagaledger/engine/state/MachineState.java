@@ -29,6 +29,7 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.AliasTable;
 import io.sagaledger.engine.table.BookingReceipts;
+import io.sagaledger.engine.table.ClaimGrants;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.CreditBarriers;
 import io.sagaledger.engine.table.CreditWatermarks;
@@ -97,6 +98,7 @@ public final class MachineState {
     public final NetDebitCaps caps;
     public final AliasTable aliases;
     public final WindowRegistry windowRegistry;
+    public final ClaimGrants claimGrants;
 
     /** The groups whose branches must close before this shard confirms a suspension, or any later settings. */
     public final NavigableSet<Long> suspendedGroupNumbers = new TreeSet<>();
@@ -137,6 +139,7 @@ public final class MachineState {
         peerLead = new PeerLead(context);
         barriers = new CreditBarriers(context, sagas::getLastSequence);
         windowRegistry = new WindowRegistry(context);
+        claimGrants = new ClaimGrants(context);
         watermarks = new CreditWatermarks(context);
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
@@ -165,6 +168,7 @@ public final class MachineState {
                                 saga.getPayerParticipantId(), saga.getPayeeParticipantId()),
                         refunds,
                         caps.allowances,
+                        claimGrants,
                         legs,
                         losses,
                         barriers,
@@ -214,6 +218,10 @@ public final class MachineState {
 
     public long getKeyCutoffMillis() {
         return getStoredRetention().getKeyCutoffMillis(context.getTimeMillis());
+    }
+
+    public long getClaimCutoffMillis() {
+        return getStoredRetention().getClaimCutoffMillis(context.getTimeMillis());
     }
 
     /**
@@ -314,6 +322,9 @@ public final class MachineState {
             context.getWindows().writeTo(writer);
             windowRegistry.writeTo(writer);
         }
+        if (context.getRules().hasTransactionIds()) {
+            claimGrants.writeTo(writer);
+        }
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -381,6 +392,9 @@ public final class MachineState {
             if (state.context.getRules().hasWindows()) {
                 state.context.getWindows().restore(reader);
                 state.windowRegistry.restore(reader);
+            }
+            if (state.context.getRules().hasTransactionIds()) {
+                state.claimGrants.restore(reader);
             }
         }
 

@@ -107,6 +107,20 @@ public final class SagaDefinitions {
                     definition.withStep(definition.getCode() + CAPPED_CODE_OFFSET, Step.Name.HOLD, ReserveCapStep.STEP))
             .toList();
 
+    /** Separates the code of a definition from that of its copy with the step {@code claim} before the credit. */
+    private static final int UNCLAIMED_CODE_OFFSET = 128;
+
+    private static final List<SagaDefinition> UNCLAIMED = Stream.concat(
+                    Stream.of(TRANSFER, PAYEE_APPROVED_TRANSFER), CAPPED.stream())
+            .filter(definition -> definition.getKind() == TransferKind.TRANSFER && !definition.isLeg())
+            .map(definition -> definition.withStep(
+                    definition.getCode() + UNCLAIMED_CODE_OFFSET,
+                    definition
+                            .getStep(definition.getStepIndex(Step.Name.CREDIT) - 1)
+                            .name(),
+                    ClaimStep.STEP))
+            .toList();
+
     private static final List<SagaDefinition> UNCAPPED = List.of(
             TRANSFER,
             HOLD,
@@ -122,7 +136,7 @@ public final class SagaDefinitions {
             Level1Definitions.REFUND);
 
     public static final List<SagaDefinition> ALL =
-            Stream.concat(UNCAPPED.stream(), CAPPED.stream()).toList();
+            Stream.of(UNCAPPED, CAPPED, UNCLAIMED).flatMap(List::stream).toList();
 
     public static final CodeTable<SagaDefinition> CODES = new CodeTable<>("saga definition", ALL);
 
@@ -131,6 +145,16 @@ public final class SagaDefinitions {
     /** Returns the definition that replaces {@code uncapped} for a new saga whose payer's participant has a net debit cap. */
     public static SagaDefinition getCappedDefinition(SagaDefinition uncapped) {
         return CODES.get(uncapped.getCode() + CAPPED_CODE_OFFSET);
+    }
+
+    /** Returns the definition that replaces {@code claimed} until the saga has the claim of its transaction id. */
+    public static SagaDefinition getUnclaimedDefinition(SagaDefinition claimed) {
+        return CODES.get(claimed.getCode() + UNCLAIMED_CODE_OFFSET);
+    }
+
+    /** Reverses {@link #getUnclaimedDefinition}. The steps before the credit keep their indexes. */
+    public static SagaDefinition getClaimedDefinition(SagaDefinition unclaimed) {
+        return CODES.get(unclaimed.getCode() - UNCLAIMED_CODE_OFFSET);
     }
 
     private static SagaDefinition createLeg(int code, Step.Name pivot) {

@@ -33,6 +33,7 @@ public record ApprovalTask(
     private static final int FIXED_LINE_BYTES = 740;
 
     private static final int JSON_ESCAPE_BYTES = 6;
+    private static final int TRANSACTION_ID_BYTES = 56;
     private static final int GROUP_FIELDS_BYTES = 64;
     private static final int ISO_FIELDS_BYTES = 192;
 
@@ -122,6 +123,9 @@ public record ApprovalTask(
         SagaDetails details = description.details();
         return FIXED_LINE_BYTES
                 + estimateTextBytes(details.key().text())
+                + (details.attributes().hasTransactionId()
+                        ? TRANSACTION_ID_BYTES + estimateTextBytes(details.key().text())
+                        : 0)
                 + estimateTextBytes(details.reference())
                 + (details.attributes().group() == null ? 0 : GROUP_FIELDS_BYTES)
                 + details.attributes().metadata().estimateJsonBytes()

@@ -29,7 +29,9 @@ public record OperationSpec<R extends Request>(
         implements Coded {
     public OperationSpec {
         boolean consistent = shardKey.supportsType(type)
-                && (idempotency == Idempotency.KEYED) == Request.KeyedWrite.class.isAssignableFrom(type)
+                && (idempotency == Idempotency.KEYED)
+                        == (Request.KeyedWrite.class.isAssignableFrom(type)
+                                || (shardKey == ShardKey.TRANSACTION && workClass.isWrite()))
                 && (authorization != Authorization.ACCOUNT_OWNER || shardKey == ShardKey.ACCOUNT);
         if (!consistent) {
             throw new IllegalArgumentException("type=%s does not fit shardKey=%s, idempotency=%s and authorization=%s"

@@ -60,6 +60,10 @@ import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -97,6 +101,10 @@ public final class Operations {
             FindRecall.SPEC,
             GetRecallTotal.SPEC,
             ListRecalls.SPEC,
+            ClaimTransaction.SPEC,
+            GetClaim.SPEC,
+            FindClaimHolder.SPEC,
+            ResolveClaim.SPEC,
             CreateTransferGroup.SPEC,
             GetTransferGroup.SPEC,
             AwaitGroupMovements.SPEC,

@@ -2,6 +2,7 @@ package io.sagaledger.model.api;
 
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.replica.machine.Sharding;
 
 /** What selects the shard of a request. */
@@ -11,6 +12,7 @@ public enum ShardKey {
     EXPLICIT(Request.ForShard.class),
     PARTICIPANT(Request.ForParticipant.class),
     ALIAS(Request.ForAlias.class),
+    TRANSACTION(Request.ForTransaction.class),
     /** The control shard, which holds the settings. */
     CONTROL(Request.class),
     /** Several shards at a consistent cut. The worker of the control shard coordinates them. */
@@ -33,6 +35,8 @@ public enum ShardKey {
             case EXPLICIT -> ((Request.ForShard) request).shard();
             case PARTICIPANT -> NetDebitCap.getPoolShard(((Request.ForParticipant) request).name(), sharding);
             case ALIAS -> ((Request.ForAlias) request).alias().getShard(sharding);
+            case TRANSACTION ->
+                TransactionIds.getClaimShard(((Request.ForTransaction) request).transactionId(), sharding);
             case CONTROL, CUT -> sharding.getControlShard();
         };
     }

@@ -48,7 +48,7 @@ final class OutcomeChecker {
     private static void checkDeadline(Response.Transfer transfer, Step step) {
         boolean overdue = step.timeMillis() >= transfer.deadlineMillis();
         boolean valid = switch (step.name()) {
-            case RESERVE_CAP, APPROVE, RESOLVE_PAYEE, PAYEE_APPROVE, ACCEPT -> !overdue;
+            case RESERVE_CAP, CLAIM, APPROVE, RESOLVE_PAYEE, PAYEE_APPROVE, ACCEPT -> !overdue;
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
             case COMMIT -> !overdue || GroupChecker.getMembership(transfer).legIndex() > 0;
             case RECALL, HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;

@@ -70,6 +70,7 @@ final class ResponseChecker {
                     Response.WindowTotals _,
                     Response.WindowPage _,
                     Response.ReleasedHolds _,
+                    Response.Claim _,
                     Response.Attestation _,
                     Response.Alias _,
                     Response.AliasPage _,

@@ -243,7 +243,7 @@ public final class ArchivedCut {
                         history.bounds().firstIndexedPage() == history.bounds().releasedPage())) {
             return;
         }
-        long keyCutoffMillis = readRetention().getKeyCutoffMillis(readTime().toEpochMilli());
+        long keyCutoffMillis = readRetention().getClaimCutoffMillis(readTime().toEpochMilli());
         BlockingTasks.runInParallel(catalogs.size(), REQUEST_THREAD_COUNT, shard -> {
             catalogs.get(shard)
                     .getObjects()

@@ -237,7 +237,7 @@ public final class ContinuousBackup implements AutoCloseable {
                         stores,
                         archive.url(),
                         BaseObjects.readCatalog(objects, base),
-                        retention.getKeyCutoffMillis(logClock.getAsLong())));
+                        retention.getClaimCutoffMillis(logClock.getAsLong())));
         var uploader = new ShardUploader(
                 objects,
                 new QueuedReplicaAccess(

@@ -40,6 +40,8 @@ import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -62,6 +64,8 @@ public final class OperatorActions {
     public static boolean isRecorded(Request request) {
         return request.getWorkClass().isWrite()
                 && !(request instanceof FencedWrite
+                        || request instanceof ClaimTransaction
+                        || request instanceof ResolveClaim
                         || request instanceof BeginLossBooking
                         || request instanceof EndLossBooking);
     }

@@ -12,6 +12,9 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.TransactionIdState;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -111,7 +114,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                             "create_transfer",
                             "POST /v1/transfers",
                             FieldSet.of(Field.KEY, Field.WAIT),
-                            BODY_FIELDS,
+                            BODY_FIELDS.with(Field.TRANSACTION_ID, Field.DEADLINE),
                             ResultShape.NEW_TRANSFER,
                             createHandler(false)),
                     new ApiRoute(
@@ -478,11 +481,19 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     private static void parseFields(RequestFields fields, boolean hold, RowRecord target) {
         TransferParties parties = TransferParties.parseFields(fields);
         long amount = fields.getPositiveInteger(Field.AMOUNT);
-        long timeoutMillis =
-                hold ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS) : parseTimeoutMillis(fields);
+        // 0 stands for no deadline in a claim.
+        long deadlineMillis = Math.max(1, TimeRange.parseMillis(fields, Field.DEADLINE, NO_DEADLINE));
+        long timeoutMillis = hold
+                ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS)
+                : fields.getIntegerOrDefault(
+                        Field.TIMEOUT_MS,
+                        1,
+                        MAX_TIMEOUT_MILLIS,
+                        deadlineMillis == NO_DEADLINE ? DEFAULT_TIMEOUT_MILLIS : MAX_TIMEOUT_MILLIS);
         String reference = parseReference(fields);
         boolean waitForOutcome = parseWaitForOutcome(fields);
-        PackedKey key = fields.getPackedKey();
+        boolean hasTransactionId = fields.hasValue(Field.TRANSACTION_ID);
+        PackedKey key = hasTransactionId ? TransactionIds.parseAsKey(fields) : fields.getPackedKey();
         setTerms(target, parties.payer(), key, parties.payee(), amount, timeoutMillis);
         setOptions(
                 target,
@@ -494,9 +505,11 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                         fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
                         TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false))
                                 .withIso(fields.getIsoData())
-                                .withAliases(parties.aliases()),
+                                .withAliases(parties.aliases())
+                                .withTransactionIdState(
+                                        hasTransactionId ? TransactionIdState.PRESENT : TransactionIdState.NONE),
                         Response.Attestation.NONE,
-                        NO_DEADLINE));
+                        deadlineMillis));
     }
 
     public static long parsePayee(RequestFields fields, long payer) {
@@ -536,7 +549,9 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     @Override
     public int getAnsweredStateMask() {
-        return waitForOutcome() ? TransferState.TERMINAL_MASK | TransferState.HELD.getBit() : TransferState.ALL_MASK;
+        return waitForOutcome()
+                ? TransferState.TERMINAL_MASK | TransferState.HELD.getBit() | TransferState.CLAIM_OVERDUE_BIT
+                : TransferState.ALL_MASK;
     }
 
     @Override

@@ -20,8 +20,10 @@ import io.sagaledger.model.api.RowDecoder;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.model.operation.transaction.TransactionLookup;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
@@ -48,10 +50,10 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
             List.of(new ApiRoute(
                     null,
                     "GET /v1/transfers",
-                    FieldSet.of(Field.PAYER, Field.KEY, Field.CONSISTENCY),
+                    FieldSet.of(Field.PAYER, Field.KEY, Field.PARTICIPANT, Field.TRANSACTION_ID, Field.CONSISTENCY),
                     FieldSet.EMPTY,
                     ResultShape.STORED_OBJECT,
-                    RowHandler.copyParsed(FindTransfer::parseFields))));
+                    new Handler())));
 
     /** Keys expire in log time. A shorter delay would cost an idle shard an entry for nearly every lookup. */
     public static final long MAX_EXPIRY_DELAY_MILLIS = 10_000;
@@ -63,6 +65,30 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed,
     @Override
     public String key() {
         return packedKey.toString();
+    }
+
+    /** With a {@code transaction_id}, the route is a {@link TransactionLookup}. */
+    private static final class Handler implements RowHandler {
+        @Override
+        public boolean isRow(RequestFields fields) {
+            return !fields.hasValue(Field.TRANSACTION_ID) && !fields.hasValue(Field.PARTICIPANT);
+        }
+
+        @Override
+        public RowOperation parseRow(RequestFields fields, RequestRow target) {
+            FindTransfer request = parseFields(fields);
+            request.copyTo(target);
+            return request;
+        }
+
+        @Override
+        public void executeRoute(RequestFields fields, RouteCall call) {
+            if (isRow(fields)) {
+                RowHandler.super.executeRoute(fields, call);
+            } else {
+                TransactionLookup.executeRoute(fields, call);
+            }
+        }
     }
 
     private static FindTransfer parseFields(RequestFields fields) {

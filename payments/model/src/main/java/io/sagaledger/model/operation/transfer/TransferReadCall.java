@@ -19,7 +19,8 @@ public final class TransferReadCall {
     }
 
     /** Continues after the first read has got {@code response}. */
-    static void addRefundedAmount(Response response, boolean confirmed, RouteCall call, Consumer<View> callback) {
+    public static void addRefundedAmount(
+            Response response, boolean confirmed, RouteCall call, Consumer<View> callback) {
         if (response instanceof Response.RefundCandidate(Response.Transfer transfer, TransferId creditId)) {
             call.submitRequest(
                     call.getPrincipal(),

@@ -1,0 +1,165 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.history.ClaimRecord;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.message.ClaimGrant;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ClaimResponseRow;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransactionIds;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.Principal;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Stores and reads the claims of the transaction ids that this shard keeps. The owner's key check admits one claim of an id at a time. */
+final class TransactionClaims implements KeyScope {
+    private final MachineState state;
+    private final MachineContext context;
+    private final HistoryAppender history;
+    private final ClaimHolders holders;
+    private final ClaimGrant workingGrant = ClaimGrant.createWorkingCopy();
+
+    TransactionClaims(MachineState state, HistoryAppender history, ClaimHolders holders) {
+        this.state = state;
+        this.history = history;
+        this.holders = holders;
+        context = state.context;
+    }
+
+    ApplyResult applyClaim(Caller caller, ClaimTransaction request) {
+        if (context.getTimeMillis() >= request.deadlineMillis()) {
+            return new ApplyResult.Ready(Problems.createDeadlinePassed(request.deadlineMillis()));
+        }
+        var claim = new Response.Claim(
+                request.participantId(),
+                request.account(),
+                request.hasStartedTransfer() ? request.anchorMillis() : context.getTimeMillis(),
+                request.replacedVersion() + 1);
+        history.appendClaim(hashKey(request), request.transactionId(), claim);
+        state.capacity.recordClaim(request.participantId());
+        if (!request.hasStartedTransfer()) {
+            sendGrant(workingGrant.setClaim(
+                    claim.account(),
+                    context.hashKey(claim.account(), request.transactionId()),
+                    TransactionIds.computeFingerprint(request.transactionId()),
+                    claim.anchorMillis()));
+        }
+        if (!caller.awaitsResult()) {
+            return Caller.NO_RESULT;
+        }
+        ApplyResult.ReadyRow result = context.getRowResult();
+        ClaimResponseRow.setClaim(result.response(), claim);
+        return result;
+    }
+
+    private void sendGrant(ClaimGrant grant) {
+        int payerShard = context.getSharding().getShard(grant.getAccount());
+        if (payerShard == context.getShard()) {
+            holders.applyGrant(grant);
+        } else {
+            context.sendMessage(payerShard, grant);
+        }
+    }
+
+    @Override
+    public long hashKey(Request write) {
+        var request = (ClaimTransaction) write;
+        return ClaimRecord.hashKey(context.getKeyHasher(), request.participantId(), request.transactionId());
+    }
+
+    @Override
+    public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
+        if (!mightContain.test(keyHash)) {
+            return KeyUsage.Known.UNUSED;
+        }
+        var request = (ClaimTransaction) write;
+        Response.Claim recent = findRecentClaim(request);
+        if (recent != null) {
+            return blocksRequest(recent, request) ? KeyUsage.Known.USED : KeyUsage.Known.UNUSED;
+        }
+        Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(request);
+        return new KeyUsage.Unknown(reader -> blocksRequest(lookup.apply(reader), request));
+    }
+
+    private static boolean blocksRequest(Response.@Nullable Claim newest, ClaimTransaction request) {
+        return newest != null && newest.version() != request.replacedVersion();
+    }
+
+    @Override
+    public Request unwrapRequest(Request write) {
+        return write;
+    }
+
+    @Override
+    public ApplyResult resolveRetry(Principal principal, Request write) {
+        var request = (ClaimTransaction) write;
+        Response.Claim recent = findRecentClaim(request);
+        if (recent != null) {
+            return answerRetry(recent, request);
+        }
+        Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(request);
+        return new ApplyResult.Deferred(reader -> answerRetry(lookup.apply(reader), request));
+    }
+
+    private static ApplyResult answerRetry(Response.@Nullable Claim newest, ClaimTransaction request) {
+        return newest != null && blocksRequest(newest, request)
+                ? new ApplyResult.Ready(newest)
+                : new ApplyResult.Resubmit(false);
+    }
+
+    private Response.@Nullable Claim findRecentClaim(ClaimTransaction request) {
+        return history.findRecentClaim(
+                hashKey(request), request.participantId(), request.transactionId(), state.getClaimCutoffMillis());
+    }
+
+    /** The result finds the newest unexpired claim, on any thread. */
+    private Function<HistoryReader, Response.@Nullable Claim> prepareLookup(ClaimTransaction request) {
+        long keyHash = hashKey(request);
+        long cutoffMillis = state.getClaimCutoffMillis();
+        return reader -> ClaimRecord.findFirst(
+                reader.findByKeyHash(keyHash, cutoffMillis),
+                request.participantId(),
+                request.transactionId(),
+                cutoffMillis);
+    }
+
+    ApplyResult getClaim(Caller caller, GetClaim request) {
+        String name = request.participant();
+        Settings.Participant participant = name == null
+                ? null
+                : state.settings.getSettings().participants().get(name);
+        if (name != null && participant == null) {
+            return new ApplyResult.Ready(
+                    caller.principal().isOperator()
+                            ? Problems.createParticipantNotFound(name)
+                            : Problems.TRANSFER_NOT_FOUND);
+        }
+        int participantId = participant == null ? request.participantId() : participant.id();
+        PackedKey id = request.transactionId();
+        long keyHash = ClaimRecord.hashKey(context.getKeyHasher(), participantId, id);
+        Response.Claim recent =
+                request.skipCount() == 0 ? history.findRecentClaim(keyHash, participantId, id, Long.MIN_VALUE) : null;
+        if (recent != null) {
+            return new ApplyResult.Ready(recent);
+        }
+        return new ApplyResult.Deferred(reader -> {
+            int[] remainingSkipCount = {request.skipCount()};
+            Response.Claim claim = reader.findNewest(keyHash, record -> {
+                Response.Claim match = ClaimRecord.readIfMatching(record, participantId, id, Long.MIN_VALUE);
+                return match != null && remainingSkipCount[0]-- == 0 ? match : null;
+            });
+            return new ApplyResult.Ready(claim == null ? Problems.TRANSFER_NOT_FOUND : claim);
+        });
+    }
+}

@@ -1,0 +1,201 @@
+package io.sagaledger.engine.runtime;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransactionIds;
+import io.sagaledger.model.TransferResponseRow;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferView;
+import io.sagaledger.model.operation.account.GetAccountProfile;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.ResolveClaim;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.replica.machine.WriteCall;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Executes one request for a transfer with a transaction id. It submits the claim beside the transfer, and normally does nothing else.
+ * If the payer's shard answers without the claim, it finds out who holds the id, replaces a claim that can have no holder, and tells
+ * that shard the result. The engine's page explains why that is safe.
+ */
+final class ClaimResolution {
+    /** Each further one follows another request's claim that never got a holder. */
+    private static final int MAX_REPLACEMENT_COUNT = 8;
+
+    private static final Response.Problem UNRESOLVED = new Response.Problem(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The transfer has started, but its transaction_id could not be checked. Retry it.");
+
+    private final CreateTransfer request;
+    private final PackedKey transactionId;
+    private final WriteCall call;
+    private final Predicate<ResponseRow> isFinal;
+    private final Consumer<MachineResponse> callback;
+    private int replacementCount;
+
+    private ClaimResolution(
+            CreateTransfer request,
+            WriteCall call,
+            Predicate<ResponseRow> isFinal,
+            Consumer<MachineResponse> callback) {
+        this.request = request;
+        this.call = call;
+        this.isFinal = isFinal;
+        this.callback = callback;
+        transactionId = request.packedKey().normalize();
+    }
+
+    /** Like {@link WriteCall#submitWrite}, for a transfer with or without a transaction id. */
+    static void submitTransfer(
+            CreateTransfer request,
+            WriteCall call,
+            Predicate<ResponseRow> isFinal,
+            Consumer<MachineResponse> callback) {
+        if (!request.attributes().hasTransactionId()) {
+            call.submitWrite(request, isFinal, callback);
+            return;
+        }
+        var resolution = new ClaimResolution(request, call, isFinal, callback);
+        // The operator's request does not tell the payer's participant.
+        if (!call.getPrincipal().isOperator()) {
+            resolution.submitClaim(
+                    call.getPrincipal().participantId(),
+                    ClaimTransaction.NOT_STARTED,
+                    ClaimTransaction.NO_VERSION,
+                    _ -> {});
+        }
+        resolution.submitWrite(request);
+    }
+
+    private void submitWrite(CreateTransfer write) {
+        call.submitWrite(write, row -> !needsClaim(new TransferResponseRow(row)) && isFinal.test(row), response -> {
+            if (response.equals(TransactionIds.CLAIM_CHECK_REQUIRED)) {
+                findParticipant();
+            } else if (response instanceof Response.Transfer transfer && needsClaim(transfer)) {
+                claimFor(transfer, ClaimTransaction.NO_VERSION);
+            } else {
+                callback.accept(response);
+            }
+        });
+    }
+
+    /** Tests the state first, which saves decoding the attributes. */
+    private static boolean needsClaim(TransferView transfer) {
+        return transfer.state() != TransferState.COMPLETED
+                && transfer.reason() != Reason.DUPLICATE_TRANSACTION
+                && transfer.attributes().isUnclaimed();
+    }
+
+    private void findParticipant() {
+        if (!call.getPrincipal().isOperator()) {
+            checkClaim(call.getPrincipal().participantId());
+            return;
+        }
+        call.submitRequest(new GetAccountProfile(request.account(), true), response -> {
+            if (response instanceof Response.AccountProfile profile) {
+                checkClaim(profile.participantId());
+            } else {
+                callback.accept(response);
+            }
+        });
+    }
+
+    /** No transfer has started, so a problem ends the request as it is. */
+    private void checkClaim(int participantId) {
+        submitClaim(participantId, ClaimTransaction.NOT_STARTED, ClaimTransaction.NO_VERSION, response -> {
+            if (!(response instanceof Response.Claim claim)) {
+                callback.accept(response);
+                return;
+            }
+            readHolder(claim, 0, holder -> {
+                if (exists(holder) || Problems.isTransferNotFound(holder)) {
+                    submitWrite(request.withClaimChecked(exists(holder)));
+                } else {
+                    callback.accept(holder);
+                }
+            });
+        });
+    }
+
+    private void claimFor(Response.Transfer transfer, int replacedVersion) {
+        submitClaim(transfer.payerParticipantId(), transfer.getStartMillis(), replacedVersion, response -> {
+            switch (response) {
+                case Response.Claim claim
+                when claim.coversTransfer(transfer.payer(), transfer.getStartMillis()) ->
+                    reportOutcome(transfer, ResolveClaim.Outcome.GRANTED);
+                case Response.Claim claim ->
+                    // A saga in flight keeps every other transfer of its account from starting with that key.
+                    checkHolder(
+                            transfer,
+                            claim,
+                            0,
+                            claim.account() == transfer.payer()
+                                    && !transfer.state().isTerminal());
+                case Response.Problem problem
+                when problem.code() == ErrorCode.DEADLINE_PASSED ->
+                    reportOutcome(transfer, ResolveClaim.Outcome.UNCHANGED);
+                default -> callback.accept(UNRESOLVED);
+            }
+        });
+    }
+
+    private void checkHolder(
+            Response.Transfer transfer, Response.Claim claim, long minLogTimeMillis, boolean isAbsenceFinal) {
+        readHolder(claim, minLogTimeMillis, holder -> {
+            if (holder instanceof Response.Transfer other && other.id().equals(transfer.id())) {
+                reportOutcome(transfer, ResolveClaim.Outcome.UNCHANGED);
+            } else if (exists(holder)) {
+                reportOutcome(transfer, ResolveClaim.Outcome.DUPLICATE);
+            } else if (!Problems.isTransferNotFound(holder) || replacementCount == MAX_REPLACEMENT_COUNT) {
+                callback.accept(UNRESOLVED);
+            } else if (isAbsenceFinal) {
+                replacementCount++;
+                claimFor(transfer, claim.version());
+            } else {
+                checkHolder(transfer, claim, claim.anchorMillis() + TransactionIds.WINDOW_AFTER_MILLIS + 1, true);
+            }
+        });
+    }
+
+    /** A holder whose record a forced recovery has lost is reported as {@code invalid_state}. */
+    private static boolean exists(Response holder) {
+        return !(holder instanceof Response.Problem problem) || problem.code() == ErrorCode.INVALID_STATE;
+    }
+
+    private void reportOutcome(Response.Transfer transfer, ResolveClaim.Outcome outcome) {
+        if (transfer.state().isTerminal()) {
+            callback.accept(transfer);
+            return;
+        }
+        call.submitRequest(
+                new ResolveClaim(
+                        transfer.id(), outcome, request.getAnsweredStateMask() & ~TransferState.CLAIM_OVERDUE_BIT),
+                response -> callback.accept(response.isProblem() ? UNRESOLVED : response));
+    }
+
+    private void submitClaim(
+            int participantId, long anchorMillis, int replacedVersion, Consumer<MachineResponse> claimCallback) {
+        call.submitRequest(
+                new ClaimTransaction(
+                        participantId,
+                        transactionId,
+                        request.account(),
+                        anchorMillis,
+                        replacedVersion,
+                        request.deadlineMillis()),
+                claimCallback);
+    }
+
+    private void readHolder(Response.Claim claim, long minLogTimeMillis, Consumer<Response> holderCallback) {
+        call.submitRequest(
+                new FindClaimHolder(claim, transactionId, minLogTimeMillis, true, false),
+                response -> holderCallback.accept((Response) response));
+    }
+}
