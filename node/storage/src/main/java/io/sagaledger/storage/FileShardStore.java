@@ -164,7 +164,7 @@ final class FileShardStore implements ShardStore, Closeable {
         context.postToWorker(() -> {
             expiry.advanceSecond();
             index.advanceSecond();
-            history.releaseRecentFrames();
+            history.advanceSecond();
             archiver.advanceSecond();
             localReads.advanceSecond(readsStalled);
             archiveReads.advanceSecond();
@@ -309,6 +309,7 @@ final class FileShardStore implements ShardStore, Closeable {
             T result = task.apply(reader);
             return () -> {
                 reader.getLowestScannedOffset().ifPresent(expiry::recordScan);
+                reader.getLowestScannedOffset().ifPresent(history::recordScan);
                 onResult.accept(result);
             };
         } catch (ArchiveView.BlockingRequiredException | ArchiveException error) {

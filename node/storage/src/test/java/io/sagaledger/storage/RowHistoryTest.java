@@ -126,6 +126,31 @@ class RowHistoryTest {
     }
 
     @Test
+    void givesAFollowerTheRecordsAndChecksumsOfAReplicaWithoutOne() {
+        long cursor = 0;
+        int startEntry = 0;
+        List<Long> cursors = new ArrayList<>();
+        List<Integer> checksums = new ArrayList<>();
+        for (int endEntry = 400; endEntry <= 4000; endEntry += 400) {
+            replica.applyEntries(endEntry);
+            long startOffset = cursor;
+            assertThat(replica.readHistory(reader -> scanKeyHashes(reader, startOffset)))
+                    .contains(listKeyHashes(startEntry, endEntry));
+            cursors.add(startOffset);
+            checksums.add(replica.readHistory(reader -> reader.computeChecksumBefore(startOffset))
+                    .orElseThrow());
+            cursor = replica.node.store.getNextOffset();
+            startEntry = endEntry;
+        }
+        replica.verifyHistory();
+
+        other.applyEntries(startEntry);
+        assertThat(other.readHistory(reader ->
+                        cursors.stream().map(reader::computeChecksumBefore).toList()))
+                .contains(checksums);
+    }
+
+    @Test
     void readsOpenBlockAsItWasWhenTheReadWasSubmitted() {
         replica.applyEntries(100);
         AtomicReference<List<Long>> keyHashes = new AtomicReference<>();

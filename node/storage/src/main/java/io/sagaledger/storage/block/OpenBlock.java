@@ -106,6 +106,11 @@ public final class OpenBlock {
         return new Prefix(values, starts, contents.getArray(), size);
     }
 
+    /** Returns the records in arrays of their own. */
+    public Prefix copyRecords() {
+        return new Prefix(Arrays.copyOf(values, valueCount), Arrays.copyOf(starts, size), contents.toByteArray(), size);
+    }
+
     public void addRecord(
             boolean indexed, long keyHash, int rowType, long[] row, int rowWidth, byte[] content, int contentLength) {
         if (contentLength > 0) {

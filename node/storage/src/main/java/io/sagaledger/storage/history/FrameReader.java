@@ -39,6 +39,10 @@ final class FrameReader {
         if (offset == view.getStreamEndOffset()) {
             return new Frame(offset, view.endOffset(), view.openRecords());
         }
+        Frame tailFrame = view.findTailFrame(offset);
+        if (tailFrame != null) {
+            return tailFrame;
+        }
         headerOffset = offset;
         long header = readVarLong();
         boolean block = header == 0 && headerOffset - offset == Frame.BLOCK_MARKER.length;

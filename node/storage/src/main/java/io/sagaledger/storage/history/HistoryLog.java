@@ -23,6 +23,7 @@ public final class HistoryLog {
     private final int blockRecordCount;
     private final ByteWriter frameHeader = new ByteWriter();
     private final RecentFrames recentFrames = new RecentFrames();
+    private final TailFrames tailFrames = new TailFrames();
     /** The shards of a worker share an encoder, so that its buffers stay in the cache. */
     private static final ThreadLocal<BlockEncoder> ENCODER = ThreadLocal.withInitial(BlockEncoder::new);
 
@@ -73,7 +74,8 @@ public final class HistoryLog {
     }
 
     private void moveToEnd(HistoryState state) {
-        releaseRecentFrames();
+        recentFrames.clear();
+        tailFrames.clear();
         currentPage = state.getEndPage();
         writtenEndPage = currentPage;
         submittedEndPage = currentPage;
@@ -118,7 +120,8 @@ public final class HistoryLog {
 
     /** Returns a view that is valid until the next append. */
     public HistoryView createLocalView() {
-        return new HistoryView(files, firstPage, getNextOffset(), segmentEnds, buffers, openBlock.getPrefix());
+        return new HistoryView(
+                files, firstPage, getNextOffset(), segmentEnds, buffers, openBlock.getPrefix(), tailFrames.getFrames());
     }
 
     /** Returns the record at {@code offset}, or null unless it is retained and in memory. It is valid until the next append. */
@@ -145,9 +148,15 @@ public final class HistoryLog {
         return frame;
     }
 
-    /** Frees the frames of {@link #findBufferedRecord}, each of which keeps the buffers of its time. */
-    public void releaseRecentFrames() {
+    /** Frees unused frames. Each of {@link #findBufferedRecord} keeps the buffers of its time. */
+    public void advanceSecond() {
         recentFrames.clear();
+        tailFrames.advanceSecond();
+    }
+
+    /** Keeps the newest blocks unencoded for a while, if a scan from {@code offset} has followed them. */
+    public void recordScan(long offset) {
+        tailFrames.recordScan(getNextOffset() - offset);
     }
 
     public ArchiveCatalog getCatalog() {
@@ -225,16 +234,17 @@ public final class HistoryLog {
 
     private void storeOpenBlock() {
         ByteWriter block = ENCODER.get().encodeBlock(openBlock.getPrefix());
+        frameHeader.clear();
+        frameHeader.writeRaw(Frame.BLOCK_MARKER, 0, Frame.BLOCK_MARKER.length);
+        frameHeader.writeVarLong(block.size());
+        long offset = appendFrame(block);
+        tailFrames.addBlock(offset, getStreamEndOffset(), openBlock, timeMillis);
         if (openBlockShared) {
             openBlock = openBlock.createSuccessor();
             openBlockShared = false;
         } else {
             openBlock.clear();
         }
-        frameHeader.clear();
-        frameHeader.writeRaw(Frame.BLOCK_MARKER, 0, Frame.BLOCK_MARKER.length);
-        frameHeader.writeVarLong(block.size());
-        appendFrame(block);
     }
 
     private long appendFrame(ByteWriter content) {
@@ -320,7 +330,8 @@ public final class HistoryLog {
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
-            releaseRecentFrames();
+            recentFrames.clear();
+            tailFrames.clear();
             segmentEnds = HistoryState.dropSegmentEndsBefore(segmentEnds, page, catalog);
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }

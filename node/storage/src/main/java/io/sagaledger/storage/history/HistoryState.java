@@ -117,6 +117,7 @@ public record HistoryState(
                 getEndOffset(),
                 segmentEnds,
                 List.of(new PageBuffer(getEndPage(), tailPage)),
-                OpenBlock.fromByteArray(openBlock).getPrefix());
+                OpenBlock.fromByteArray(openBlock).getPrefix(),
+                List.of());
     }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code localFiles} or, before {@code firstLocalPage}, in {@code archive}. {@code openRecords} follow the pages. */
+/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code localFiles} or, before {@code firstLocalPage}, in {@code archive}. {@code openRecords} follow the pages, and {@code tailFrames} repeat the last blocks in them. */
 public record HistoryView(
         @Nullable SegmentFiles localFiles,
         long firstPage,
@@ -14,6 +14,7 @@ public record HistoryView(
         List<HistoryState.SegmentEnd> segmentEnds,
         List<PageBuffer> buffers,
         BlockRecords openRecords,
+        List<Frame> tailFrames,
         long firstLocalPage,
         @Nullable ArchivedPages archive) {
     /** Creates a view of local pages alone. */
@@ -23,8 +24,9 @@ public record HistoryView(
             long endOffset,
             List<HistoryState.SegmentEnd> segmentEnds,
             List<PageBuffer> buffers,
-            BlockRecords openRecords) {
-        this(files, firstPage, endOffset, segmentEnds, buffers, openRecords, firstPage, null);
+            BlockRecords openRecords,
+            List<Frame> tailFrames) {
+        this(files, firstPage, endOffset, segmentEnds, buffers, openRecords, tailFrames, firstPage, null);
     }
 
     /** Returns a view of the pages of {@code bounds} alone, for a reader without a replica. Its last frame can be incomplete. */
@@ -36,6 +38,7 @@ public record HistoryView(
                 List.of(),
                 List.of(),
                 OpenBlock.fromByteArray(new byte[0]).getPrefix(),
+                List.of(),
                 bounds.endPage(),
                 source);
     }
@@ -46,7 +49,15 @@ public record HistoryView(
 
     public HistoryView prependPages(long firstArchivedPage, ArchivedPages source) {
         return new HistoryView(
-                localFiles, firstArchivedPage, endOffset, segmentEnds, buffers, openRecords, firstLocalPage, source);
+                localFiles,
+                firstArchivedPage,
+                endOffset,
+                segmentEnds,
+                buffers,
+                openRecords,
+                tailFrames,
+                firstLocalPage,
+                source);
     }
 
     /** Returns the offset after the last frame in the pages, which is that of the open block. */
@@ -55,7 +66,24 @@ public record HistoryView(
     }
 
     HistoryView dropPagesBefore(long page) {
-        return new HistoryView(files(), Math.max(firstPage, page), endOffset, segmentEnds, buffers, openRecords);
+        return new HistoryView(
+                files(), Math.max(firstPage, page), endOffset, segmentEnds, buffers, openRecords, tailFrames);
+    }
+
+    /** Returns the element of {@code tailFrames} that has the record at {@code offset}, or null. */
+    @Nullable
+    Frame findTailFrame(long offset) {
+        int low = 0;
+        int high = tailFrames.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (tailFrames.get(middle).offset() <= offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low > 0 && tailFrames.get(low - 1).containsOffset(offset) ? tailFrames.get(low - 1) : null;
     }
 
     /** Returns the offset below which retention has dropped the records. */

@@ -67,6 +67,11 @@ public final class RecordCursor implements HistoryReader.ScannedRecord {
 
     /** Loads the frame that has {@code offset}, if any does. Returns false if that frame can have started in a dropped page. */
     private boolean loadFrameAround(long offset) {
+        Frame tailFrame = view.findTailFrame(offset);
+        if (tailFrame != null && tailFrame.offset() >= view.getFirstOffset()) {
+            frame = tailFrame;
+            return true;
+        }
         long frameOffset = view.getStreamEndOffset();
         if (offset < frameOffset) {
             long page = Pages.getPage(offset);
