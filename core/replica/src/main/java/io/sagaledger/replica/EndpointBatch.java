@@ -18,7 +18,7 @@ public interface EndpointBatch {
         NEW(0),
         /** The notices of earlier owners, which the endpoint may have refused. */
         INHERITED(1),
-        /** The endpoint has refused a post with one of the calls, so the batch is posted alone. */
+        /** The batch is posted alone, because the endpoint has refused a post with one of its calls, or would delay them for others. */
         NONE(2);
 
         public static final CodeTable<MergeGroup> CODES = CodeTable.of(MergeGroup.class);

@@ -7,8 +7,10 @@ import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Batches and retries one worker's calls to one endpoint. While the endpoint works, new calls leave at once, because a relay merges them
@@ -47,11 +49,23 @@ final class EndpointQueue {
 
     private static final int MIN_PURGE_SIZE = 4096;
 
+    /** An endpoint that takes this long decides while the post is open. */
+    private static final long SLOW_RESPONSE_NANOS = 500_000_000;
+
+    /** The range of the deadlines in one post of repeated requests. A narrower one would need more connections than an endpoint gets. */
+    private static final long COHORT_MILLIS = 128;
+
     private enum PostKind {
         UNPACED,
+        /** Repeated requests with similar deadlines. They are unpaced too. */
+        COHORT,
         PACED,
         /** A part of a refused post. */
-        PART
+        PART;
+
+        boolean isPaced() {
+            return this == PACED || this == PART;
+        }
     }
 
     private final class Post implements EndpointBatch {
@@ -73,7 +87,7 @@ final class EndpointQueue {
         @Override
         public MergeGroup getMergeGroup() {
             if (calls.getFirst().failureCount() == 0) {
-                return MergeGroup.NEW;
+                return kind == PostKind.COHORT ? MergeGroup.NONE : MergeGroup.NEW;
             }
             return calls.stream().anyMatch(ScheduledCall::wasRefused) ? MergeGroup.NONE : MergeGroup.INHERITED;
         }
@@ -151,6 +165,7 @@ final class EndpointQueue {
     private int suspectCallLimit = 1;
 
     private boolean lastPostHadNewCalls;
+    private boolean respondsSlowly;
 
     EndpointQueue(HostContext context, EndpointScheduler scheduler) {
         this.context = context;
@@ -209,11 +224,28 @@ final class EndpointQueue {
             if (lastPostHadNewCalls) {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             }
-            if (!calls.isEmpty()) {
+            if (respondsSlowly
+                    && backoffNanos == 0
+                    && unpacedCallCount < MAX_UNPACED_CALLS
+                    && calls.stream().allMatch(ScheduledCall::isLostRequest)) {
+                postCohorts(calls);
+            } else if (!calls.isEmpty()) {
                 postCalls(calls, PostKind.PACED);
             }
         }
         return hasUnsentCalls() ? getPostDueNanos() : Long.MAX_VALUE;
+    }
+
+    /**
+     * A response waits for the last decision of its post. The endpoint has probably been deciding these requests since they were first
+     * sent, so they must not wait for younger ones.
+     */
+    private void postCohorts(List<ScheduledCall> calls) {
+        calls.stream()
+                .collect(Collectors.groupingBy(
+                        call -> call.call().deadlineMillis() / COHORT_MILLIS, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(cohort -> postCalls(cohort, PostKind.COHORT));
     }
 
     private void sendUnpacedCalls() {
@@ -278,7 +310,7 @@ final class EndpointQueue {
     /** An overdue post stays open, because its endpoint may only be slow. */
     private void repeatOverdueCalls(Post post) {
         post.isOverdue = true;
-        recentPostCount -= post.kind == PostKind.UNPACED ? 0 : 1;
+        recentPostCount -= post.kind.isPaced() ? 1 : 0;
         for (ScheduledCall call : post.calls) {
             if (!call.duplicate()) {
                 resumedCalls.add(call.withDuplicate(true));
@@ -353,7 +385,7 @@ final class EndpointQueue {
     }
 
     private void countPost(Post post, int sign) {
-        if (post.kind == PostKind.UNPACED) {
+        if (!post.kind.isPaced()) {
             unpacedCallCount += sign * post.calls.size();
         } else {
             openPostCount += sign;
@@ -375,6 +407,9 @@ final class EndpointQueue {
     private void recordResponse(Post post, IntFunction<EndpointBatch.Outcome> outcomes) {
         backoffNanos = 0;
         splitsSinceSuccess = 0;
+        if (post.kind != PostKind.COHORT && !post.calls.getFirst().call().isNotice()) {
+            respondsSlowly = context.getNowNanos() - post.startNanos >= SLOW_RESPONSE_NANOS;
+        }
         resumedCallLimit =
                 resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());
         if (post.calls.getFirst().isSuspect()) {

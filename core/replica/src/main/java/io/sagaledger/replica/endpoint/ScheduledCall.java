@@ -36,6 +36,11 @@ record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int 
         return failureCount >= MAX_FAILURE_COUNT / 2;
     }
 
+    /** Returns whether a resumed call is a request that no open post has, and that the endpoint has not refused. */
+    boolean isLostRequest() {
+        return failureCount == 0 && !duplicate && !call.isNotice();
+    }
+
     boolean isObsolete() {
         return !owner.isActive() || !owner.isPending(call);
     }

@@ -12,6 +12,9 @@ public interface EndpointCall {
     /** Returns an upper bound of the bytes that the call adds to a post. */
     int estimateBytes();
 
+    /** Returns the log time at which a request expires. Requests that were posted together usually have similar ones. */
+    long deadlineMillis();
+
     /** Returns whether no payment waits for the answer. */
     boolean isNotice();
 }

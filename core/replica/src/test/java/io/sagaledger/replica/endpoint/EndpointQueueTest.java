@@ -37,6 +37,11 @@ class EndpointQueueTest {
         }
 
         @Override
+        public long deadlineMillis() {
+            return number;
+        }
+
+        @Override
         public boolean isNotice() {
             return number < 0;
         }
@@ -116,6 +121,22 @@ class EndpointQueueTest {
         posts.getFirst().answer(_ -> new EndpointBatch.Outcome(true, write));
 
         assertThat(writeCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1, NEW", "900, 2, NONE"})
+    void keepsInheritedRequestsToASlowEndpointApartFromYoungerOnes(
+            int responseMillis, int postCount, EndpointBatch.MergeGroup group) {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(responseMillis);
+        posts.removeFirst().answer(_ -> new EndpointBatch.Outcome(true, null));
+
+        List<EndpointCall> inherited = List.of(new Call(1, 10), new Call(1, 20), new Call(1, 1_000));
+        scheduler.resumeCalls(owner, inherited);
+        advanceTime(100);
+
+        assertThat(posts).hasSize(postCount).allMatch(post -> post.group == group);
+        assertThat(posts).flatMap(Post::listCalls).isEqualTo(inherited);
     }
 
     @Test
