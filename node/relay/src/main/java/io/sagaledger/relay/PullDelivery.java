@@ -172,7 +172,7 @@ final class PullDelivery {
         }
         long nowNanos = environment.getNanoTime();
         DeliveryStatistics.Counters counters = statistics.getCounters(participantId);
-        boolean isValid = stream.tryAcknowledge(sequence, entry -> {
+        boolean isValid = stream.tryAcknowledge(sequence, nowNanos, entry -> {
             counters.recordDelivery(entry.batch(), nowNanos - entry.addedNanos());
             results.reportResult(entry.batch(), ResultType.ACKNOWLEDGED);
         });
@@ -216,7 +216,8 @@ final class PullDelivery {
             state.addStreams(OpenStream.newBuilder()
                     .setParticipantId(stream.participantId)
                     .setOpenedMillis(stream.openedMillis)
-                    .setStalled(stream.isStalled()));
+                    .setStalled(stream.isStalled())
+                    .setSilent(stream.isSilent(nowNanos)));
         }
     }
 }

@@ -31,6 +31,7 @@ final class PullStream {
     private long lastSequence;
     private long writtenSequence;
     private long acknowledgedSequence;
+    private long acknowledgedNanos = Long.MIN_VALUE;
 
     PullStream(long id, int participantId, long openedMillis, StreamListener listener) {
         this.id = id;
@@ -97,10 +98,11 @@ final class PullStream {
     }
 
     /** Returns false, and acknowledges nothing, if {@code sequence} has not been written. */
-    boolean tryAcknowledge(long sequence, Consumer<Entry> onAcknowledged) {
+    boolean tryAcknowledge(long sequence, long nowNanos, Consumer<Entry> onAcknowledged) {
         if (sequence > writtenSequence) {
             return false;
         }
+        acknowledgedNanos = sequence > acknowledgedSequence ? nowNanos : acknowledgedNanos;
         acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
         for (ArrayDeque<Entry> entries : List.of(overdueEntries, recentEntries)) {
             while (!entries.isEmpty() && entries.element().lastSequence() <= sequence) {
@@ -120,6 +122,11 @@ final class PullStream {
 
     boolean isStalled() {
         return !overdueEntries.isEmpty();
+    }
+
+    /** A participant that is only behind is not silent. */
+    boolean isSilent(long nowNanos) {
+        return isStalled() && acknowledgedNanos <= nowNanos - Relay.REPEAT_DELAY_NANOS;
     }
 
     boolean hasEntryFrom(long timeNanos) {

@@ -68,6 +68,7 @@ final class RelayDirectory {
     private RelayState ownState = RelayState.getDefaultInstance();
     private ByteString ownStateBytes = ByteString.EMPTY;
     private Set<EndpointId> offlinePushEndpoints = Set.of();
+    private Set<Integer> respondingParticipantIds = Set.of();
     private long nextHeartbeatTick;
     private long tickCount;
     private volatile Routes routes;
@@ -173,7 +174,7 @@ final class RelayDirectory {
         if (hasQuorum() && !states.isEmpty()) {
             Settings settings = environment.getSettings();
             offlineEndpoints.addAll(offlinePushEndpoints);
-            absences.recordTick(settings, indexed.streamsByParticipant().keySet(), offlineEndpoints);
+            absences.recordTick(settings, respondingParticipantIds, offlineEndpoints);
         } else {
             absences.clear();
         }
@@ -186,11 +187,12 @@ final class RelayDirectory {
                 offlineEndpoints);
     }
 
-    /** Returns routes without clocks and offline endpoints, and updates {@code offlinePushEndpoints}. */
+    /** Returns routes without clocks and offline endpoints, and updates {@code offlinePushEndpoints} and {@code respondingParticipantIds}. */
     private Routes indexStates() {
         Map<Integer, List<Routes.StreamLocation>> streams = new HashMap<>();
         Map<EndpointId, Set<Integer>> unreachableNodes = new LinkedHashMap<>();
         Map<EndpointId, Integer> lastingSiteMasks = new HashMap<>();
+        respondingParticipantIds = new HashSet<>();
         int servingSiteMask = 0;
         for (Map.Entry<Integer, RelayState> entry : servingStates.entrySet()) {
             int id = entry.getKey();
@@ -199,6 +201,9 @@ final class RelayDirectory {
             for (OpenStream stream : entry.getValue().getStreamsList()) {
                 streams.computeIfAbsent(stream.getParticipantId(), _ -> new ArrayList<>())
                         .add(new Routes.StreamLocation(id, stream.getOpenedMillis(), stream.getStalled()));
+                if (!stream.getSilent()) {
+                    respondingParticipantIds.add(stream.getParticipantId());
+                }
             }
             for (UnreachableEndpoint unreachable : entry.getValue().getUnreachableEndpointsList()) {
                 var endpoint =

@@ -87,16 +87,25 @@ public record Routes(
     /** Returns the node of the nearest working stream, or NONE if there is no stream. Workers spread over equally good ones. */
     int selectPullRelay(int participantId, int worker, int avoidedSite, Set<Integer> suspectNodes) {
         List<StreamLocation> streams = listStreams(participantId);
-        int bestNode = NodeIds.NONE;
         int bestPenalty = Integer.MAX_VALUE;
-        for (int offset = 0; offset < streams.size(); offset++) {
-            StreamLocation stream = streams.get((NodeIds.getIndexInSite(localNode) + worker + offset) % streams.size());
-            int penalty = computePenalty(stream.node(), stream.isStalled(), suspectNodes)
-                    + (NodeIds.getSite(stream.node()) == avoidedSite ? AVOIDED_PENALTY : 0);
-            bestNode = penalty < bestPenalty ? stream.node() : bestNode;
+        int bestCount = 0;
+        for (StreamLocation stream : streams) {
+            int penalty = computePenalty(stream, avoidedSite, suspectNodes);
+            bestCount = penalty < bestPenalty ? 1 : bestCount + (penalty == bestPenalty ? 1 : 0);
             bestPenalty = Math.min(bestPenalty, penalty);
         }
-        return bestNode;
+        int skippedCount = (NodeIds.getIndexInSite(localNode) + worker) % Math.max(1, bestCount);
+        for (StreamLocation stream : streams) {
+            if (computePenalty(stream, avoidedSite, suspectNodes) == bestPenalty && skippedCount-- == 0) {
+                return stream.node();
+            }
+        }
+        return NodeIds.NONE;
+    }
+
+    private int computePenalty(StreamLocation stream, int avoidedSite, Set<Integer> suspectNodes) {
+        return computePenalty(stream.node(), stream.isStalled(), suspectNodes)
+                + (NodeIds.getSite(stream.node()) == avoidedSite ? AVOIDED_PENALTY : 0);
     }
 
     private int computePenalty(int node, boolean isFailing, Set<Integer> suspectNodes) {

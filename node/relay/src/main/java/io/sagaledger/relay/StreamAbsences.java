@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Counts for how long each pulling participant has had no stream in the cluster. */
+/** Counts for how long each pulling participant has had no stream in the cluster, or only silent ones. */
 final class StreamAbsences {
     private static final long OFFLINE_TICKS = Relay.OFFLINE_DELAY_NANOS / Relay.TICK_NANOS;
 

@@ -2,11 +2,13 @@ package io.sagaledger.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.relay.RelayCluster.Batch;
 import io.sagaledger.relay.StreamListener.CloseReason;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +121,47 @@ class PullDeliveryTest {
         assertThat(local.reason).isEqualTo(CloseReason.NOT_ACKNOWLEDGED);
         assertThat(remote.lines).hasSize(8);
         assertThat(first.events).containsExactly("overdue", "UNAVAILABLE");
+    }
+
+    @Test
+    void countsASilentParticipantAsOfflineButNotOneThatIsBehind() {
+        Stream silent = openAnnouncedStream(0, BANK);
+        Stream behind = openAnnouncedStream(0, OTHER_BANK);
+        cluster.sendRequest(0, BANK);
+        for (int sequence = 1; sequence <= 14; sequence++) {
+            cluster.sendRequest(0, OTHER_BANK);
+            cluster.nodes.getFirst().relay.acknowledgeLines(OTHER_BANK, behind.id, Math.max(0, sequence - 4));
+            cluster.runFor(500);
+            if (sequence == 11) {
+                assertThat(cluster.isOffline(1, BANK)).isFalse();
+            }
+        }
+        assertThat(cluster.isOffline(1, BANK)).isTrue();
+        assertThat(cluster.isOffline(1, OTHER_BANK)).isFalse();
+
+        cluster.nodes.getFirst().relay.acknowledgeLines(BANK, silent.id, 1);
+        cluster.runFor(300);
+
+        assertThat(cluster.isOffline(1, BANK)).isFalse();
+    }
+
+    @Test
+    void spreadsTheOwnersOfASiteEvenlyOverItsStreams() {
+        var routes = IntStream.range(0, 6)
+                .mapToObj(index -> new Routes(
+                        index * NodeIds.SITE_COUNT,
+                        List.of(),
+                        Map.of(),
+                        Map.of(
+                                BANK,
+                                IntStream.of(0, 5, 10, 1, 6, 11)
+                                        .mapToObj(node -> new Routes.StreamLocation(node, 0, false))
+                                        .toList()),
+                        Map.of(),
+                        Set.of()));
+
+        assertThat(routes.map(owner -> owner.selectPullRelay(BANK, 0, NodeIds.NONE, Set.of())))
+                .containsExactlyInAnyOrder(0, 0, 5, 5, 10, 10);
     }
 
     @Test
