@@ -3,6 +3,7 @@ package io.sagaledger.client;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends operations in batches to the first ready node, each batch on its own virtual thread, and retries them. */
@@ -103,8 +105,11 @@ final class Dispatcher implements AutoCloseable {
         eventReaders.remove(reader);
     }
 
-    <T> CompletableFuture<T> submitLine(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
+    /** The first attempt goes to {@code firstNode} if that is ready. */
+    <T> CompletableFuture<T> submitLine(
+            byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader, @Nullable NodeConnection firstNode) {
         Operation<T> operation = startOperation(json, kind, reader);
+        operation.setFirstNode(firstNode);
         enqueueOperation(operation);
         return operation.getResult();
     }
@@ -164,17 +169,24 @@ final class Dispatcher implements AutoCloseable {
                     byteCount += operation.getJson().length + 1;
                 }
             }
-            if (!operations.isEmpty()) {
-                var upload = new Upload(byteCount);
-                scheduleTask(0, () -> sendBatch(operations, upload));
-            }
+            operations.stream()
+                    .collect(Collectors.groupingBy(Operation::takeFirstNode))
+                    .forEach(this::scheduleBatch);
         }
     }
 
-    private void sendBatch(List<Operation<?>> operations, Upload upload) {
+    private void scheduleBatch(Optional<NodeConnection> firstNode, List<Operation<?>> operations) {
+        var upload = new Upload(operations.stream()
+                .mapToLong(operation -> operation.getJson().length + 1)
+                .sum());
+        scheduleTask(0, () -> sendBatch(firstNode, operations, upload));
+    }
+
+    private void sendBatch(Optional<NodeConnection> firstNode, List<Operation<?>> operations, Upload upload) {
         operations.forEach(Operation::startRetryTimeout);
         try {
-            new Batch(selectNode(), operations, this::resendLine, upload).sendOperations();
+            NodeConnection node = firstNode.filter(NodeConnection::isReady).orElseGet(this::selectNode);
+            new Batch(node, operations, this::resendLine, upload).sendOperations();
         } finally {
             upload.endUpload();
         }

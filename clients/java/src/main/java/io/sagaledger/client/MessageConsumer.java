@@ -45,8 +45,7 @@ public final class MessageConsumer implements AutoCloseable {
         this.client = client;
         this.retryTimeout = retryTimeout;
         this.nodes = nodes;
-        processor = new MessageProcessor(
-                handler, this::submitVerdict, this::recordFailure, this::startThread, System::nanoTime);
+        processor = new MessageProcessor(handler, this::recordFailure, this::startThread, System::nanoTime);
     }
 
     /** Starts the streams, and runs {@code terminationAction} when the consumer ends. */
@@ -123,11 +122,12 @@ public final class MessageConsumer implements AutoCloseable {
                 && Duration.ofNanos(System.nanoTime() - outageStartNanos).compareTo(retryTimeout) > 0;
     }
 
-    /** The client retries a temporary failure. After {@code stale_epoch}, the new owner asks again. */
-    private void submitVerdict(Message request, MessageHandler.Verdict verdict) {
+    /** The client retries a temporary failure. After {@code stale_epoch}, the new owner asks again. The node of the
+     * request's stream is normally in the owner's site, which saves a round trip between sites. */
+    private void submitVerdict(NodeConnection node, Message request, MessageHandler.Verdict verdict) {
         ApprovalType type = request.type() == Message.Type.APPROVE ? ApprovalType.APPROVE : ApprovalType.APPROVE_CREDIT;
         var unused = client.submitVerdict(
-                        request.transferId(), type, verdict.approved(), request.epoch(), verdict.reasonCode())
+                        request.transferId(), type, verdict.approved(), request.epoch(), verdict.reasonCode(), node)
                 .whenComplete((transfer, failure) -> {
                     if (failure instanceof SagaledgerException problem && problem.getStatus() == 400) {
                         recordFailure(problem);
@@ -209,7 +209,8 @@ public final class MessageConsumer implements AutoCloseable {
                             line.path("sequence").asLong(),
                             message.type() == null
                                     ? CompletableFuture.completedFuture(true)
-                                    : processor.processMessage(message));
+                                    : processor.processMessage(
+                                            message, (request, verdict) -> submitVerdict(node, request, verdict)));
                 }
             } finally {
                 outageStartNanos = System.nanoTime();

@@ -34,18 +34,20 @@ final class MessageProcessor {
     /** One step's request of the highest epoch, and the handler's answer. */
     private static final class Request {
         Message message;
+        BiConsumer<Message, Verdict> verdictSender;
         boolean deciding;
 
         @Nullable
         Verdict verdict;
 
-        Request(Message message) {
+        Request(Message message, BiConsumer<Message, Verdict> verdictSender) {
             this.message = message;
+            this.verdictSender = verdictSender;
         }
     }
 
     private final MessageHandler handler;
-    private final BiConsumer<Message, Verdict> verdictSender;
+
     private final Consumer<Throwable> failureListener;
     private final Executor executor;
     private final LongSupplier nanoClock;
@@ -54,13 +56,9 @@ final class MessageProcessor {
     private long rotationNanos;
 
     MessageProcessor(
-            MessageHandler handler,
-            BiConsumer<Message, Verdict> verdictSender,
-            Consumer<Throwable> failureListener,
-            Executor executor,
-            LongSupplier nanoClock) {
+            MessageHandler handler, Consumer<Throwable> failureListener, Executor executor, LongSupplier nanoClock) {
         this.handler = handler;
-        this.verdictSender = verdictSender;
+
         this.failureListener = failureListener;
         this.executor = executor;
         this.nanoClock = nanoClock;
@@ -68,7 +66,7 @@ final class MessageProcessor {
     }
 
     /** Returns a future that completes when {@code message} may be acknowledged, and never if the handler fails. */
-    synchronized CompletableFuture<?> processMessage(Message message) {
+    synchronized CompletableFuture<?> processMessage(Message message, BiConsumer<Message, Verdict> verdictSender) {
         Review review = getOrCreateReview(message);
         if (message.type().isNotice()) {
             return review.notices.computeIfAbsent(
@@ -76,8 +74,10 @@ final class MessageProcessor {
         }
         Request request = review.requests.get(message.type());
         if (review.notices.isEmpty() && (request == null || message.epoch() > request.message.epoch())) {
-            Request current = review.requests.computeIfAbsent(message.type(), type -> new Request(message));
+            Request current =
+                    review.requests.computeIfAbsent(message.type(), type -> new Request(message, verdictSender));
             current.message = message;
+            current.verdictSender = verdictSender;
             if (!current.deciding) {
                 startDecision(current);
             }
@@ -104,22 +104,22 @@ final class MessageProcessor {
         request.deciding = true;
         startTask(() -> {
             Verdict verdict = known != null ? known : handler.decideRequest(asked);
-            Message newest = endDecision(request, asked, verdict);
+            Request newest = endDecision(request, asked, verdict);
             if (verdict != null) {
-                verdictSender.accept(newest, verdict);
+                newest.verdictSender.accept(newest.message, verdict);
             }
             return true;
         });
     }
 
-    /** Returns the request of the highest epoch. */
-    private synchronized Message endDecision(Request request, Message asked, @Nullable Verdict verdict) {
+    /** Returns a copy of the request of the highest epoch. */
+    private synchronized Request endDecision(Request request, Message asked, @Nullable Verdict verdict) {
         request.deciding = false;
         request.verdict = verdict;
         if (verdict == null && request.message.epoch() > asked.epoch()) {
             startDecision(request);
         }
-        return request.message;
+        return new Request(request.message, request.verdictSender);
     }
 
     private void startTask(Callable<?> task) {

@@ -3,6 +3,7 @@ package io.sagaledger.client;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,7 @@ final class Operation<T> implements CancellableWork {
     /** Empty while the operation is queued for its first attempt, which does not count against the retry timeout. */
     private OptionalLong firstAttemptNanos = OptionalLong.empty();
 
+    private @Nullable NodeConnection firstNode;
     private int retryCount;
     private int failoverCount;
     /** The writes that were sent before a failover, and are still unanswered. */
@@ -107,6 +109,18 @@ final class Operation<T> implements CancellableWork {
 
     synchronized boolean isFinished() {
         return phase == Phase.CANCELLED || phase == Phase.FINISHED;
+    }
+
+    /** Directs the first attempt to {@code node}, unless that is null. */
+    synchronized void setFirstNode(@Nullable NodeConnection node) {
+        firstNode = node;
+    }
+
+    /** Returns the node of {@link #setFirstNode} once. */
+    synchronized Optional<NodeConnection> takeFirstNode() {
+        Optional<NodeConnection> node = Optional.ofNullable(firstNode);
+        firstNode = null;
+        return node;
     }
 
     /** Only the first call has an effect. */

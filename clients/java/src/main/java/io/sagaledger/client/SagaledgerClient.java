@@ -246,6 +246,16 @@ public final class SagaledgerClient implements AutoCloseable {
     /** Answers the pending request with {@code type} and {@code epoch}. Only a decline stores {@code reasonCode}. */
     public CompletableFuture<Transfer> submitVerdict(
             String id, ApprovalType type, boolean approved, long epoch, @Nullable String reasonCode) {
+        return submitVerdict(id, type, approved, epoch, reasonCode, null);
+    }
+
+    CompletableFuture<Transfer> submitVerdict(
+            String id,
+            ApprovalType type,
+            boolean approved,
+            long epoch,
+            @Nullable String reasonCode,
+            @Nullable NodeConnection firstNode) {
         ObjectNode line = createLine("submit_verdict")
                 .put("id", id)
                 .put("approved", approved)
@@ -253,7 +263,11 @@ public final class SagaledgerClient implements AutoCloseable {
         if (type == ApprovalType.APPROVE_CREDIT) {
             line.put("type", type.toString());
         }
-        return submitWrite(putReasonCode(line, reasonCode), Transfer.class);
+        return dispatcher.submitLine(
+                ApiJson.serialize(putReasonCode(line, reasonCode)),
+                Operation.Kind.IDEMPOTENT_WRITE,
+                getReader(Transfer.class),
+                firstNode);
     }
 
     public CompletableFuture<Transfer> createRefund(String id, String key, long amount) {
@@ -692,7 +706,7 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitLine(Object line, Operation.Kind kind, Class<T> type) {
-        return dispatcher.submitLine(ApiJson.serialize(line), kind, getReader(type));
+        return dispatcher.submitLine(ApiJson.serialize(line), kind, getReader(type), null);
     }
 
     private <T> CompletableFuture<List<T>> readList(String path, String field, Class<T[]> type) {

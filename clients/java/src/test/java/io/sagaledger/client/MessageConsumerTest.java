@@ -60,6 +60,21 @@ class MessageConsumerTest implements MessageHandler {
     }
 
     @Test
+    void sendsAVerdictToTheNodeWhoseStreamCarriedTheRequest() throws Exception {
+        try (var preferred = new MockNode(request -> new MockNode.Response(
+                        200,
+                        request.url().getPath().equals("/v1/status") ? "{\"site\":\"s1\"}" : "{\"stream\":\"1\"}\n"));
+                var other = createNode("s2", HEAD + REQUEST);
+                var client =
+                        new SagaledgerClient(new ClientConfig(List.of(preferred.getUrl(), other.getUrl()), "token"));
+                var consumer = client.openMessageConsumer(this)) {
+            consumer.awaitConnection();
+
+            assertThat(verdicts.take().get("id").asText()).isEqualTo("a");
+        }
+    }
+
+    @Test
     void opensOneStreamPerSite() throws Exception {
         try (var first = createNode("s1", HEAD + REQUEST);
                 var second = createNode("s1", HEAD + REQUEST);

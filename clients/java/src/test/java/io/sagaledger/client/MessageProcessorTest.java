@@ -19,12 +19,7 @@ class MessageProcessorTest implements MessageHandler {
     private Verdict verdict = Verdict.APPROVED;
     private RuntimeException storageFailure;
     private long nowNanos;
-    private final MessageProcessor processor = new MessageProcessor(
-            this,
-            (request, answer) -> calls.add("verdict " + request.epoch()),
-            failures::add,
-            tasks::add,
-            () -> nowNanos);
+    private final MessageProcessor processor = new MessageProcessor(this, failures::add, tasks::add, () -> nowNanos);
 
     @Override
     public Verdict decideRequest(Message request) {
@@ -116,7 +111,9 @@ class MessageProcessorTest implements MessageHandler {
 
     private CompletableFuture<?> processMessage(String type, long epoch, String otherFields) throws IOException {
         String json = "{'type':'%s','transfer_id':'id','epoch':%d%s}".formatted(type, epoch, otherFields);
-        return processor.processMessage(ApiJson.MAPPER.readValue(json.replace('\'', '"'), Message.class));
+        return processor.processMessage(
+                ApiJson.MAPPER.readValue(json.replace('\'', '"'), Message.class),
+                (request, answer) -> calls.add("verdict " + request.epoch()));
     }
 
     private void runTasks() {
