@@ -9,7 +9,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the pages that snapshots copy: on the heap up to a limit, and beyond it in a {@link ScratchSpace}. Thread-safe. */
+/** Stores the rows and pages that snapshots copy: on the heap up to a limit, and beyond it in a {@link ScratchSpace}. Thread-safe. */
 public final class PageCopier {
     public static final PageCopier UNLIMITED = new PageCopier(_ -> Long.MAX_VALUE, ScratchSpace.HEAP);
 
@@ -53,16 +53,14 @@ public final class PageCopier {
         return CURRENT.orElse(UNLIMITED);
     }
 
-    /** Returns a copy that is released at the latest when {@code owner} is unreachable. */
-    Copy copyPage(long[] page, Object owner) {
-        long byteCount = (long) Long.BYTES * page.length;
-        if (tryReserveHeap(byteCount)) {
-            return new Copy(
-                    MemorySegment.ofArray(page.clone()), CLEANER.register(owner, () -> addHeapBytes(-byteCount)));
-        }
-        Copy copy = allocateScratch(byteCount, owner);
-        copy.content.copyFrom(MemorySegment.ofArray(page));
-        return copy;
+    /** Returns room for {@code length} values, which is released at the latest when {@code owner} is unreachable. */
+    Copy allocateCopy(int length, Object owner) {
+        long byteCount = (long) Long.BYTES * length;
+        return tryReserveHeap(byteCount)
+                ? new Copy(
+                        MemorySegment.ofArray(new long[length]),
+                        CLEANER.register(owner, () -> addHeapBytes(-byteCount)))
+                : allocateScratch(byteCount, owner);
     }
 
     private synchronized boolean tryReserveHeap(long byteCount) {

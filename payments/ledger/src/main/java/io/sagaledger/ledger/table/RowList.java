@@ -33,7 +33,8 @@ public final class RowList {
     }
 
     public Row get(int index) {
-        return new Row(pages.getPage(index >>> pageShift), getOffset(index));
+        int offset = getOffset(index);
+        return new Row(pages.getPage(index >>> pageShift, offset), offset);
     }
 
     Row peekRow(int index) {
@@ -83,7 +84,7 @@ public final class RowList {
         int usedLength = getOffset(size);
         long[] page = usedLength == 0
                 ? new long[INITIAL_PAGE_ROWS * columnCount]
-                : Arrays.copyOf(pages.getPage(pageIndex), 2 * usedLength);
+                : Arrays.copyOf(pages.peekPage(pageIndex), 2 * usedLength);
         pages.setPage(pageIndex, page);
         capacity += (page.length - usedLength) / columnCount;
     }
@@ -105,7 +106,7 @@ public final class RowList {
         if (usedRowCount > 0) {
             int rowCount = Math.max(INITIAL_PAGE_ROWS, Integer.highestOneBit(2 * usedRowCount - 1));
             long[] page = new long[rowCount * columnCount];
-            System.arraycopy(pages.getPage(pageIndex), 0, page, 0, usedRowCount * columnCount);
+            System.arraycopy(pages.peekPage(pageIndex), 0, page, 0, usedRowCount * columnCount);
             pages.setPage(pageIndex++, page);
             capacity += rowCount;
         }

@@ -14,13 +14,19 @@ public final class TableScan {
     private final int columnCount;
     private final Consumer<Row> action;
 
-    final class PageVisit {
+    final class PageVisit implements PageObserver {
         private final long[] page;
         private int unvisitedLength;
 
         private PageVisit(long[] page, int usedLength) {
             this.page = page;
             unvisitedLength = usedLength;
+        }
+
+        @Override
+        public boolean onRowAccess(int offset) {
+            visitRows();
+            return false;
         }
 
         /** Has no effect after the first call. */

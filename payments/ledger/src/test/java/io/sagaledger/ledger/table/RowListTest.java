@@ -7,10 +7,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowListTest {
+    private static final int COLUMN_COUNT = 7;
+    private static final int VALUE_COLUMN = COLUMN_COUNT - 1;
+
     @Test
     void keepsRowsAndSnapshotsWhileItsPagesGrow() {
         RowList list = new RowList(22);
@@ -30,6 +40,63 @@ class RowListTest {
             snapshot.forEachRow(row -> values.add(row.getInt(21)));
             assertThat(values).isEqualTo(IntStream.range(0, size).boxed().toList());
         });
+    }
+
+    @Test
+    void copiesOnlyTheModifiedRowsOfALargeTable() {
+        RowList list = createList(100_000);
+        AtomicLong copiedBytes = new AtomicLong();
+        var copier = new PageCopier(
+                usedBytes -> {
+                    copiedBytes.set(usedBytes);
+                    return Long.MAX_VALUE;
+                },
+                ScratchSpace.HEAP);
+        TableSnapshot snapshot = copier.captureTables(list::takeSnapshot);
+        for (int index = 0; index < list.size(); index += 100) {
+            list.get(index).set(VALUE_COLUMN, -1);
+        }
+        assertThat(copiedBytes.get()).isBetween(1L, (long) list.size() * COLUMN_COUNT * Long.BYTES / 10);
+        assertThat(readValues(snapshot)).isEqualTo(LongStream.range(0, list.size()).toArray());
+        assertThat(copiedBytes.get()).isZero();
+    }
+
+    /** The write counts end below, at and above the capacity of an undo log, and repeat rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 300, 1_000, 20_000})
+    void keepsOverlappingSnapshotsThatAnotherThreadReads(int writesPerSnapshot) {
+        RowList list = createList(10_000);
+        long[] expected = LongStream.range(0, list.size()).toArray();
+        var random = new SplittableRandom(writesPerSnapshot);
+        List<Runnable> checks = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            TableSnapshot snapshot = list.takeSnapshot();
+            long[] captured = expected.clone();
+            Supplier<long[]> values = round % 2 == 0
+                    ? CompletableFuture.supplyAsync(() -> readValues(snapshot))::join
+                    : () -> readValues(snapshot);
+            checks.add(() -> assertThat(values.get()).isEqualTo(captured));
+            for (int write = 0; write < writesPerSnapshot; write++) {
+                int index = random.nextInt(random.nextBoolean() ? 3 : list.size());
+                expected[index] = random.nextLong();
+                list.get(index).set(VALUE_COLUMN, expected[index]);
+            }
+        }
+        checks.forEach(Runnable::run);
+    }
+
+    private static RowList createList(int rowCount) {
+        RowList list = new RowList(COLUMN_COUNT);
+        for (int index = 0; index < rowCount; index++) {
+            list.get(list.appendRow()).set(VALUE_COLUMN, index);
+        }
+        return list;
+    }
+
+    private static long[] readValues(TableSnapshot snapshot) {
+        LongStream.Builder values = LongStream.builder();
+        snapshot.forEachRow(row -> values.add(row.get(VALUE_COLUMN)));
+        return values.build().toArray();
     }
 
     @Test
