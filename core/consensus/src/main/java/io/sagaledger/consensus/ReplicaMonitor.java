@@ -66,9 +66,13 @@ final class ReplicaMonitor {
                 || delivery.getApplyLagMillis() > Timeouts.MAX_CURRENT_LAG_MILLIS;
     }
 
-    /** A replica that catches up gets a small window, so that client requests do not queue behind its backlog. */
+    /**
+     * A replica that catches up gets a small window, so that client requests do not queue behind its backlog. After an outage of the
+     * whole group those requests wait for the replay itself.
+     */
     long getDeliveryWindowBytes() {
-        boolean catchingUp = delivery.getDeliveryAgeMillis() > MAX_LAG_MILLIS;
+        boolean catchingUp =
+                delivery.getDeliveryAgeMillis() > MAX_LAG_MILLIS && (hasBeenCurrent || hasCurrentMajority());
         return Math.ceilDiv(state.node.config.unappliedBytes(), catchingUp ? CATCH_UP_WINDOW_DIVISOR : 1);
     }
 

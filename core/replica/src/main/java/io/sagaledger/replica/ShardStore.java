@@ -97,6 +97,9 @@ public interface ShardStore extends HistoryWriter {
     /** Maps the URL of each archive that the shard has used, except {@code url}, to the end page of its history there, or to 0. */
     Map<String, Long> computeFormerEndPages(String url);
 
+    /** Returns the size of the state in the latest checkpoint, or 0 if there is none. */
+    long getCheckpointBytes();
+
     /** Returns whether the latest checkpoint no longer verifies, so that the replica must write another. */
     boolean isCheckpointDamaged();
 

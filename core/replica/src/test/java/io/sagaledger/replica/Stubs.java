@@ -1,7 +1,6 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.memory.MemoryPlan;
@@ -72,10 +71,6 @@ public final class Stubs {
     }
 
     public static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel) {
-        return createMachine(finalizedLevel, 0);
-    }
-
-    public static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel, int snapshotBytes) {
         int[] featureLevel = {FeatureLevel.LEVEL_1};
         return createStub(ReplicatedStateMachine.class, (method, arguments) -> switch (method) {
             case "getFeatureLevel" -> featureLevel[0];
@@ -95,14 +90,7 @@ public final class Stubs {
             case "listEndpointCalls" -> List.of();
             case "getNextTimerMillis" -> Long.MAX_VALUE;
             case "captureCut" -> new ApplyResult.Deferred(_ -> new ApplyResult.Ready(new TestResponse(0)));
-            case "takeSnapshot" ->
-                (Snapshot) chunkSink -> {
-                    if (snapshotBytes > 0) {
-                        ByteWriter chunk = new ByteWriter();
-                        chunk.writeBytes(new byte[snapshotBytes]);
-                        chunkSink.accept(chunk);
-                    }
-                };
+            case "takeSnapshot" -> (Snapshot) _ -> {};
             default -> null;
         });
     }
@@ -155,6 +143,7 @@ public final class Stubs {
             }
             case "isCheckpointDamaged", "isBacklogged" -> false;
             case "getNextOffset", "prefetchKeys" -> 1L;
+            case "getCheckpointBytes" -> 0L;
             case "getArchiveAccess" -> ArchiveAccess.NONE;
             default -> null;
         });

@@ -338,6 +338,7 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public void writeCheckpoint(LogPosition position, Snapshot snapshot, Runnable onDurable) {
+        index.persistRecentKeys();
         HistoryState state = history.captureState(expiry.beginCheckpoint(exporter.hasOpenExport()));
         IoTask writeTask = () -> {
             checkpoints.writeCheckpoint(position, state, snapshot);
@@ -365,6 +366,11 @@ final class FileShardStore implements ShardStore, Closeable {
     @Override
     public Map<String, Long> computeFormerEndPages(String url) {
         return history.getCatalog().computeFormerEndPages(url);
+    }
+
+    @Override
+    public long getCheckpointBytes() {
+        return checkpoints.getMetadata().stateBytes();
     }
 
     @Override

@@ -63,6 +63,24 @@ class CheckpointTest {
     }
 
     @Test
+    void indexesNoKeyAgainAtAStartFromACheckpoint() throws IOException {
+        for (int entryCount = 1; entryCount < 30; entryCount++) {
+            TestNode node = new TestCluster(1, 1).nodes.getFirst();
+            TestReplica replica = new TestReplica(node);
+            replica.applyEntries(entryCount);
+            replica.writeCheckpoint();
+            node.cluster.drainEvents();
+            List<String> expectedRuns = node.disk.findFiles(TestNode.SHARD_PATH + "index");
+
+            node.restartProcess();
+
+            assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "index")).isEqualTo(expectedRuns);
+            replica.loadCheckpoint();
+            replica.verifyHistory();
+        }
+    }
+
+    @Test
     void doesNotReportCheckpointAfterFailedSync() throws IOException {
         TestNode node = new TestCluster(1, 1).nodes.getFirst();
         TestReplica replica = new TestReplica(node);

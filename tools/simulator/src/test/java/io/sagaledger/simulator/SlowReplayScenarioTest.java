@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.HostConfig;
@@ -15,8 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A total power loss of hosts that have little CPU time for the replay of their logs. One site stays down. */
 class SlowReplayScenarioTest {
@@ -31,11 +28,9 @@ class SlowReplayScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K14", withExceptions = MultipleFailuresError.class)
     void finishesInterruptedSagasWithTheDefaultCheckpointInterval() {
-        long elapsedNanos = measureResumptionNanos(HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES);
-
-        assertAll(() -> assertThat(elapsedNanos).isLessThan(30 * SECOND));
+        assertThat(measureResumptionNanos(HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES))
+                .isLessThan(30 * SECOND);
     }
 
     /** Returns the time from the restart until no saga is in flight. A small {@code unappliedBytes} makes a replay apply one entry per batch. */

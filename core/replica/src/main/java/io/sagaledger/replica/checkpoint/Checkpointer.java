@@ -8,7 +8,6 @@ import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,8 @@ public final class Checkpointer {
 
     /** Bounds the share of checkpoints in the bytes written. A higher ratio lengthens the replay at a restart (journal/columnar-history.md). */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 6;
+    /** Bounds that replay for a large shard, whose checkpoints then take a greater share (journal/restart-time.md). */
+    private static final long MAX_PROPORTIONAL_LOG_BYTES = 96 << 20;
     /** Approximates what an entry costs in memory and in the WAL beyond its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -35,7 +36,6 @@ public final class Checkpointer {
     private long logBytes;
     private long firstEntryNanos;
     private long firstEntryWalOffset;
-    private long checkpointBytes;
     private boolean writing;
     private boolean closed;
     private @Nullable Runnable deferredAction;
@@ -88,8 +88,10 @@ public final class Checkpointer {
     }
 
     private boolean isDue() {
-        long preferredLogBytes =
-                Math.max(context.getConfig().checkpointLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes);
+        long checkpointBytes = store.getCheckpointBytes();
+        long preferredLogBytes = Math.max(
+                context.getConfig().checkpointLogBytes(),
+                Math.min(LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, MAX_PROPORTIONAL_LOG_BYTES));
         boolean logFull = logBytes
                 >= staggerFactor
                         * Math.min(
@@ -121,17 +123,11 @@ public final class Checkpointer {
         Snapshot snapshot = state.get().takeSnapshot();
         writing = true;
         logBytes = 0;
-        AtomicLong writtenBytes = new AtomicLong();
-        Snapshot countingSnapshot = chunkSink -> snapshot.writeChunks(chunk -> {
-            writtenBytes.addAndGet(chunk.size());
-            chunkSink.accept(chunk);
-        });
-        store.writeCheckpoint(position, countingSnapshot, () -> onDurable(position, writtenBytes.get()));
+        store.writeCheckpoint(position, snapshot, () -> onDurable(position));
     }
 
-    private void onDurable(LogPosition position, long writtenBytes) {
+    private void onDurable(LogPosition position) {
         writing = false;
-        checkpointBytes = writtenBytes;
         if (closed) {
             return;
         }

@@ -2,7 +2,6 @@ package io.sagaledger.replica.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.HostEnvironment;
@@ -23,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three replicas of one worker are due for a checkpoint at once, as after a long pause of the process. */
 class CheckpointerTest {
@@ -91,18 +92,16 @@ class CheckpointerTest {
         assertThat(pendingCheckpoints).containsOnlyKeys(0);
     }
 
-    @Test
-    void waitsForSeveralTimesAsMuchLogAsTheLastCheckpointHad() {
-        int checkpointBytes = 20 << 20;
-        ReplicatedStateMachine machine = Stubs.createMachine(() -> 0, checkpointBytes);
+    /** The store was opened with a checkpoint, as after a restart. Each replica adds up to half to the expected log. */
+    @ParameterizedTest
+    @CsvSource({"12, 72", "300, 96"})
+    void waitsForSeveralTimesAsMuchLogAsTheLastCheckpointHadUpToALimit(long checkpointMebibytes, int logMebibytes) {
+        ReplicatedStateMachine machine = Stubs.createMachine(() -> 0);
         AtomicInteger checkpointCount = new AtomicInteger();
-        ShardStore store = Stubs.createStub(ShardStore.class, (method, arguments) -> {
-            if (method.equals("writeCheckpoint")) {
-                ((Snapshot) arguments[1]).writeChunks(_ -> {});
-                ((Runnable) arguments[2]).run();
-                checkpointCount.incrementAndGet();
-            }
-            return false;
+        ShardStore store = Stubs.createStub(ShardStore.class, (method, _) -> switch (method) {
+            case "writeCheckpoint" -> checkpointCount.incrementAndGet();
+            case "getCheckpointBytes" -> checkpointMebibytes << 20;
+            default -> false;
         });
         ShardState state = new ShardState(LogPosition.INITIAL, new ChannelState(1), machine);
         var checkpointer = new Checkpointer(
@@ -115,13 +114,13 @@ class CheckpointerTest {
                 () -> state,
                 store);
         LogEntry entry = new LogEntry(1, 1, 0, 1, new byte[1 << 20]);
-        int entriesAfterFirstCheckpoint = 0;
-        while (checkpointCount.get() < 2) {
-            entriesAfterFirstCheckpoint += checkpointCount.get();
+        int entryCount = 0;
+        while (checkpointCount.get() == 0) {
+            entryCount++;
             checkpointer.onEntryApplied(entry);
             Checkpointer.writeNextCheckpoint(List.of(checkpointer));
         }
-        assertThat(entriesAfterFirstCheckpoint).isBetween(6 * 20, 9 * 20 + 1);
+        assertThat(entryCount).isBetween(logMebibytes, logMebibytes * 3 / 2 + 1);
     }
 
     private void applyEntry(int shard, long index) {

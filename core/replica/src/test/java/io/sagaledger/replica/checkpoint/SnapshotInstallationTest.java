@@ -37,6 +37,7 @@ class SnapshotInstallationTest {
             case "installSnapshot" -> restorers.add((ShardStore.Restorer<?>) arguments[2]);
             case "isCheckpointDamaged", "isBacklogged" -> false;
             case "getNextOffset" -> 1L;
+            case "getCheckpointBytes" -> 0L;
             case "getArchiveAccess" -> Stubs.createStore(_ -> {}).getArchiveAccess();
             default -> null;
         });

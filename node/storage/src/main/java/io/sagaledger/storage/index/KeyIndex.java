@@ -24,6 +24,8 @@ import java.util.function.Supplier;
  */
 public final class KeyIndex {
     private static final int MAX_TABLES_BEING_WRITTEN = 16;
+    /** Fewer keys are quick to index again, and would give a nearly idle shard a run per checkpoint. */
+    private static final int TABLE_TO_PERSISTED_RUN_RATIO = 8;
 
     /** Only a shard's owner probes, so the summaries of the other replicas leave the cache after this long. */
     private static final int SUMMARY_CACHE_SECONDS = 60;
@@ -217,6 +219,15 @@ public final class KeyIndex {
             publishView();
         }
         return tables.getFirst().getStartOffset() >= offset;
+    }
+
+    /** Starts to write the tables as a run, so that a restart from a checkpoint of this instant need not read their history. */
+    public void persistRecentKeys() {
+        if (!fullTables.isEmpty()
+                || activeTable.getCount() > context.sizes().recentKeyCount() / TABLE_TO_PERSISTED_RUN_RATIO) {
+            writeAllTables(history.getNextOffset());
+            publishView();
+        }
     }
 
     private void writeAllTables(long endOffset) {

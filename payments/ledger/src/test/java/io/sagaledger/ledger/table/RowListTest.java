@@ -57,7 +57,8 @@ class RowListTest {
             list.get(index).set(VALUE_COLUMN, -1);
         }
         assertThat(copiedBytes.get()).isBetween(1L, (long) list.size() * COLUMN_COUNT * Long.BYTES / 10);
-        assertThat(readValues(snapshot)).isEqualTo(LongStream.range(0, list.size()).toArray());
+        assertThat(readValues(snapshot))
+                .isEqualTo(LongStream.range(0, list.size()).toArray());
         assertThat(copiedBytes.get()).isZero();
     }
 
