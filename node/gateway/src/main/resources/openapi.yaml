@@ -1975,12 +1975,13 @@ components:
         aliases: {type: array, items: {$ref: '#/components/schemas/Alias'}}
         next_cursor: {type: string, nullable: true, description: Null on the last page.}
     NewTransfer:
-      description: Has either payee or payee_alias.
+      description: Has either payee or payee_alias, and either payer or payer_alias. The last needs transaction_id.
       type: object
       additionalProperties: false
-      required: [payer, amount]
+      required: [amount]
       properties:
         payer: {$ref: '#/components/schemas/AccountId'}
+        payer_alias: {$ref: '#/components/schemas/AliasName'}
         payee: {$ref: '#/components/schemas/AccountId'}
         payee_alias: {$ref: '#/components/schemas/AliasName'}
         amount: {$ref: '#/components/schemas/Amount'}
@@ -2279,6 +2280,7 @@ components:
         approved: {type: boolean}
         type: {type: string, description: An ApprovalType or an AliasType.}
         value: {$ref: '#/components/schemas/AliasValue'}
+        payer_alias: {$ref: '#/components/schemas/AliasName'}
         payee_alias: {$ref: '#/components/schemas/AliasName'}
         epoch: {type: integer, format: int64}
         account: {$ref: '#/components/schemas/AccountId'}

@@ -81,6 +81,57 @@ class AliasApiTest {
     }
 
     @Test
+    void leadsARetryToItsOriginalWhereverThePayersAliasIs() throws Exception {
+        ApiCaller bank = createBank("alias-paying", 43_070);
+        ApiCaller other = createBank("alias-paid", 43_080);
+        client.createAccount(new NewAccount(43_072, CURRENCY, "alias-paying", 1_000, null))
+                .join();
+        String iban = "'type': 'iban', 'value': 'FR14 2004 1010 0505 0001 3M02 606'";
+        String payment =
+                "{'transaction_id': '%%s', 'payer_alias': {%s}, 'payee': 43080, 'amount': %%d}".formatted(iban);
+        bank.getResult("POST /v1/aliases", null, "{%s, 'account': 43070}".formatted(iban));
+        JsonNode original = bank.getResult("POST /v1/transfers", null, payment.formatted("tx-1", 5));
+        assertThat(original.path("payer").asLong()).isEqualTo(43_070);
+        assertThat(other.getErrorCode("POST /v1/transfers", null, payment.formatted("tx-1", 5)))
+                .isEqualTo("alias_not_found");
+
+        bank.getResult("POST /v1/aliases/update", "move", "{%s, 'account': 43071}".formatted(iban));
+        assertThat(bank.getResult("POST /v1/transfers", null, payment.formatted("tx-1", 5)))
+                .isEqualTo(original);
+        assertThat(bank.getErrorCode("POST /v1/transfers", null, payment.formatted("tx-1", 6)))
+                .isEqualTo("idempotency_key_reused");
+        assertThat(bank.getErrorCode("GET /v1/transfers?payer=43071&key=tx-1", null, ""))
+                .isEqualTo("transfer_not_found");
+        assertThat(bank.getResult("POST /v1/transfers", null, payment.formatted("tx-2", 7))
+                        .path("payer")
+                        .asLong())
+                .isEqualTo(43_071);
+
+        bank.getResult("POST /v1/aliases/delete", "delete", "{%s}".formatted(iban));
+        assertThat(bank.getResult("POST /v1/transfers", null, payment.formatted("tx-1", 5)))
+                .isEqualTo(original);
+        assertThat(bank.getErrorCode("POST /v1/transfers", null, payment.formatted("tx-3", 5)))
+                .isEqualTo("alias_not_found");
+
+        bank.getResult("POST /v1/aliases", null, "{%s, 'account': 43072}".formatted(iban));
+        assertThat(bank.getResult("POST /v1/transfers", null, payment.formatted("tx-1", 5)))
+                .isEqualTo(original);
+        assertThat(bank.getBody(
+                                "POST /v1/transfers",
+                                "key",
+                                "{'payer_alias': {%s}, 'payee': 43080, 'amount': 1}".formatted(iban))
+                        .path("field")
+                        .asText())
+                .isEqualTo("transaction_id");
+        assertThat(
+                        runCommand(
+                                0,
+                                "transfer create --transaction-id tx-4 --payer-alias iban:fr1420041010050500013m02606 --payee 43080 --amount 1"))
+                .contains("43072");
+        assertThat(client.getAccount(43_080).join().balance()).isEqualTo(1_013);
+    }
+
+    @Test
     void refusesInvalidAndUnauthorizedRequests() throws Exception {
         ApiCaller holder = createBank("alias-holder", 43_020);
         ApiCaller other = createBank("alias-other", 43_030);

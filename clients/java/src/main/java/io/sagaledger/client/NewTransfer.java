@@ -152,7 +152,7 @@ public record NewTransfer(
                 deadline);
     }
 
-    /** Replaces {@code payer}. */
+    /** Replaces {@code payer}. The transfer also needs {@link #withTransactionId}. */
     public NewTransfer withPayerAlias(Alias.Name alias) {
         return new NewTransfer(
                 key,

@@ -95,7 +95,7 @@ class OpenApiCoverageTest {
                 "createTransfer",
                 client -> client.createTransfer(TRANSFER),
                 client -> client.startTransfer(TRANSFER),
-                client -> client.createTransfer(TRANSFER.withPayeeAlias(ALIAS)));
+                client -> client.createTransfer(TRANSFER.withPayerAlias(ALIAS).withPayeeAlias(ALIAS)));
         addCalls(
                 "createHold",
                 client -> client.createHold(TRANSFER.withVoidable(true)),

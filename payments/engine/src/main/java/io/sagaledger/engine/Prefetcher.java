@@ -7,9 +7,12 @@ import io.sagaledger.engine.message.Credit;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.alias.ResolveAlias;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,6 +25,7 @@ final class Prefetcher {
     private final LongArrayList keyHashes = new LongArrayList();
 
     private final IntArrayList sagaSlots = new IntArrayList();
+    private final List<AliasHash> aliases = new ArrayList<>();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
     private long sink;
@@ -35,6 +39,7 @@ final class Prefetcher {
         keyHashes.clear();
 
         sagaSlots.clear();
+        aliases.clear();
         for (MachineRequest request : requests) {
             collectRequest(request);
         }
@@ -50,6 +55,9 @@ final class Prefetcher {
         }
         if (request instanceof Request.ForTransfer forTransfer) {
             keyHashes.add(forTransfer.id().keyHash());
+        }
+        if (request instanceof ResolveAlias resolution) {
+            aliases.add(resolution.alias());
         }
     }
 
@@ -70,6 +78,9 @@ final class Prefetcher {
         for (int index = 0; index < keyHashes.size(); index++) {
             sagaSlots.add(state.sagas.guessSlot(keyHashes.get(index)));
         }
-        return sum + state.sagas.prefetchSagas(sagaSlots, accountIds) + state.ledger.prefetchAccounts(accountIds);
+        return sum
+                + state.sagas.prefetchSagas(sagaSlots, accountIds)
+                + state.ledger.prefetchAccounts(accountIds)
+                + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
     }
 }

@@ -28,8 +28,15 @@ public final class TransferCommand {
     private static final int MIN_PRINTED_MATCH_COUNT = 100;
 
     static final class TransferOptions {
-        @Option(names = "--payer", required = true, paramLabel = "ID", description = "The account to debit.")
+        @Option(names = "--payer", paramLabel = "ID", description = "The account to debit.")
         private long payer;
+
+        @Option(
+                names = "--payer-alias",
+                paramLabel = "TYPE:VALUE",
+                converter = AliasCommand.NameConverter.class,
+                description = "Replaces --payer in a transfer with --transaction-id.")
+        private Alias.@Nullable Name payerAlias;
 
         @Option(names = "--payee", paramLabel = "ID", description = "The account to credit.")
         private long payee;
@@ -58,6 +65,9 @@ public final class TransferCommand {
 
         /** {@code transactionId} replaces the key unless it is null. */
         NewTransfer toNewTransfer(@Nullable String transactionId) {
+            if ((payer == 0) == (payerAlias == null)) {
+                throw new IllegalArgumentException("expected exactly one of --payer and --payer-alias");
+            }
             if ((payee == 0) == (payeeAlias == null)) {
                 throw new IllegalArgumentException("expected exactly one of --payee and --payee-alias");
             }
@@ -71,7 +81,7 @@ public final class TransferCommand {
                     currency,
                     texts.metadata,
                     false,
-                    null,
+                    payerAlias,
                     payeeAlias,
                     transactionId,
                     null);

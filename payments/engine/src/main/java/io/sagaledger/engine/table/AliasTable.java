@@ -1,15 +1,18 @@
 package io.sagaledger.engine.table;
 
 import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowField;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotIndex;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.AliasHash;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -115,6 +118,19 @@ public final class AliasTable {
             }
         }
         return SlotTable.NO_SLOT;
+    }
+
+    /** See {@link RowMap#prefetchRows}. */
+    public long prefetchAliases(List<AliasHash> hashes) {
+        long sum = 0;
+        for (AliasHash hash : hashes) {
+            sum += index.prefetchBuckets(getTag(hash));
+        }
+        var slots = new IntArrayList(hashes.size());
+        for (AliasHash hash : hashes) {
+            slots.add(index.guessSlot(getTag(hash)));
+        }
+        return sum + rows.prefetchRows(slots);
     }
 
     public UsageCounter getCounts() {

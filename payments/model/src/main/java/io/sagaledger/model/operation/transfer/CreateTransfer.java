@@ -98,7 +98,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                     Field.TIMEOUT_MS,
                     Field.REFERENCE,
                     Field.METADATA)
-            .union(TransferParties.ALIAS_FIELDS);
+            .union(TransferParties.PAYEE_ALIAS_FIELDS);
 
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
             TYPE_CODE,
@@ -114,7 +114,9 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                             "create_transfer",
                             "POST /v1/transfers",
                             FieldSet.of(Field.KEY, Field.WAIT),
-                            BODY_FIELDS.with(Field.TRANSACTION_ID, Field.DEADLINE),
+                            BODY_FIELDS
+                                    .with(Field.TRANSACTION_ID, Field.DEADLINE)
+                                    .union(TransferParties.PAYER_ALIAS_FIELDS),
                             ResultShape.NEW_TRANSFER,
                             createHandler(false)),
                     new ApiRoute(

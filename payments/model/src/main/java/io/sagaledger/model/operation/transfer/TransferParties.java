@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The parties of a new transfer, as its request names them. One that is named by an alias has the account 0. */
 record TransferParties(long payer, long payee, PartyAliases aliases) {
-    static final FieldSet ALIAS_FIELDS =
+    static final FieldSet PAYEE_ALIAS_FIELDS =
             FieldSet.of(Field.PAYEE_ALIAS, Field.PAYEE_ALIAS_TYPE, Field.PAYEE_ALIAS_VALUE);
+
+    static final FieldSet PAYER_ALIAS_FIELDS =
+            FieldSet.of(Field.PAYER_ALIAS, Field.PAYER_ALIAS_TYPE, Field.PAYER_ALIAS_VALUE);
 
     static TransferParties parseFields(RequestFields fields) {
         AliasHash payerAlias =
                 parseAlias(fields, Field.PAYER, Field.PAYER_ALIAS, Field.PAYER_ALIAS_TYPE, Field.PAYER_ALIAS_VALUE);
+        if (payerAlias != null && !fields.hasValue(Field.TRANSACTION_ID)) {
+            throw fields.createInvalidField(
+                    Field.TRANSACTION_ID, "is required with payer_alias, because a key is scoped to an account");
+        }
         long payer = payerAlias == null ? fields.getPositiveInteger(Field.PAYER) : 0;
         AliasHash payeeAlias =
                 parseAlias(fields, Field.PAYEE, Field.PAYEE_ALIAS, Field.PAYEE_ALIAS_TYPE, Field.PAYEE_ALIAS_VALUE);
