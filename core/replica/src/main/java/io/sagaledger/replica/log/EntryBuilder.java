@@ -60,6 +60,13 @@ public final class EntryBuilder {
         }
     }
 
+    /** Advances the {@code content} of {@link #addMessage} to the machine's message, of which an epoch marker has none. */
+    public static ByteReader skipMessageHeader(ByteReader content) {
+        var _ = content.readVarLong();
+        var _ = content.readVarLong();
+        return content;
+    }
+
     /** See {@link CommandSink#addWrite}. */
     public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
         addWrite(originSite, requestId, RequestRow.of(principal, write, 0, requestFormat));

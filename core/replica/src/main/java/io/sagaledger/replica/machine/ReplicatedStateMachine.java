@@ -50,7 +50,7 @@ public interface ReplicatedStateMachine {
 
     /**
      * Shows the owner's machine a message that its source has committed, one commit before it is applied. The machine may emit
-     * {@link Effect.CallEndpoint} for it, changes no replicated state, and does not advance {@code message}.
+     * {@link Effect.CallEndpoint} for it, and changes no replicated state.
      */
     default void onMessageProposed(ByteReader message) {}
 

@@ -222,7 +222,10 @@ final class Owner implements CallOwner, ChannelProposer {
 
     @Override
     public void addMessage(int source, long sequence, ByteReader content) {
-        ports.getMachine().onMessageProposed(content);
+        ByteReader message = EntryBuilder.skipMessageHeader(content.duplicate());
+        if (message.hasRemaining()) {
+            ports.getMachine().onMessageProposed(message);
+        }
         entry.addMessage(source, sequence, content);
         proposeIfFull();
     }

@@ -185,11 +185,9 @@ public final class MessageCodec implements RecordFormat<Message> {
         INSTANCE.getLayout(typeCode).writeRow(message.row(), writer);
     }
 
-    /** Returns null if {@code message} has another type. Does not advance it. */
+    /** Returns null if {@code message} has another type. */
     public static @Nullable ClaimGrant readIfClaimGrant(ByteReader message) {
-        return message.getArray()[message.getPosition()] == CLAIM_GRANT
-                ? (ClaimGrant) readMessage(message.duplicate())
-                : null;
+        return message.getArray()[message.getPosition()] == CLAIM_GRANT ? (ClaimGrant) readMessage(message) : null;
     }
 
     public static Message readMessage(ByteReader reader) {
