@@ -16,7 +16,6 @@ final class MergedPost {
     private static final int MAX_LINE_COUNT = 2_048;
 
     final PushEndpoint endpoint;
-    final MergeGroup group;
     final List<RelayedBatch> batches = new ArrayList<>(4);
     long oldestSentNanos = Long.MAX_VALUE;
     long startNanos;
@@ -31,7 +30,6 @@ final class MergedPost {
 
     MergedPost(PushEndpoint endpoint, MergeGroup group, int expectedBytes) {
         this.endpoint = endpoint;
-        this.group = group;
         body = new ByteWriter(expectedBytes);
         isSealed = group == MergeGroup.NONE;
     }
@@ -61,6 +59,10 @@ final class MergedPost {
 
     boolean hasRequests() {
         return !epochsByShard.isEmpty();
+    }
+
+    boolean isSingleRecallNotice() {
+        return lineCount == 1 && batches.getFirst().hasRecallNotices();
     }
 
     int getBodyBytes() {

@@ -179,6 +179,11 @@ final class PushDelivery {
         }
         DeliveryStatistics.Counters counters = statistics.getCounters(endpoint.id.participantId());
         counters.recordPost(result.status() == Post.Status.ANSWERED);
+        if (result.status() == Post.Status.INVALID && post.isSingleRecallNotice()) {
+            // The endpoint predates recalls, and would get this line for ever.
+            results.reportAnswers(post.batches.getFirst(), result.answers());
+            return;
+        }
         for (RelayedBatch batch : post.batches) {
             switch (result.status()) {
                 case ANSWERED -> {
@@ -186,7 +191,7 @@ final class PushDelivery {
                     results.reportAnswers(batch, result.answers());
                 }
                 case UNREACHABLE, UNAVAILABLE -> results.reportResult(batch, ResultType.UNAVAILABLE);
-                case REFUSED ->
+                case REFUSED, INVALID ->
                     results.reportResult(
                             batch, post.batches.size() == 1 ? ResultType.REFUSED : ResultType.REFUSED_MERGED);
             }

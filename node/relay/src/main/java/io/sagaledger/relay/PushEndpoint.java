@@ -34,7 +34,9 @@ final class PushEndpoint {
     boolean isProbing;
     long nextProbeNanos = NEVER;
 
-    private final @Nullable MergedPost[] mergeTargets = new MergedPost[MergeGroup.values().length];
+    /** Notices of recalls have their own posts, because an endpoint that predates them may refuse every post with one. */
+    private final @Nullable MergedPost[] mergeTargets = new MergedPost[2 * MergeGroup.values().length];
+
     private long lastStartNanos = NEVER;
     private long backoffNanos;
     private long backoffStartNanos = NEVER;
@@ -46,13 +48,14 @@ final class PushEndpoint {
 
     /** Returns the bytes by which the waiting posts have grown. */
     int addBatch(RelayedBatch batch, ByteReader text) {
-        MergedPost post = mergeTargets[batch.mergeGroup.ordinal()];
+        int targetIndex = getTargetIndex(batch);
+        MergedPost post = mergeTargets[targetIndex];
         if (post != null && !post.hasRoom(batch, text.getRemaining())) {
             post.isSealed = true;
         }
         if (post == null || post.isSealed) {
             post = new MergedPost(this, batch.mergeGroup, 2 * text.getRemaining());
-            mergeTargets[batch.mergeGroup.ordinal()] = post;
+            mergeTargets[targetIndex] = post;
             waitingPosts.add(post);
         }
         int previousBytes = post.getBodyBytes();
@@ -65,9 +68,14 @@ final class PushEndpoint {
     @SuppressWarnings("ReferenceEquality")
     void forgetWaitingPost(MergedPost post) {
         waitingBytes -= post.getBodyBytes();
-        if (mergeTargets[post.group.ordinal()] == post) {
-            mergeTargets[post.group.ordinal()] = null;
+        int targetIndex = getTargetIndex(post.batches.getFirst());
+        if (mergeTargets[targetIndex] == post) {
+            mergeTargets[targetIndex] = null;
         }
+    }
+
+    private static int getTargetIndex(RelayedBatch batch) {
+        return 2 * batch.mergeGroup.ordinal() + (batch.hasRecallNotices() ? 1 : 0);
     }
 
     /** Returns whether a post that could take more lines may start, if such posts must be at least {@code spacingNanos} apart. */
@@ -96,7 +104,9 @@ final class PushEndpoint {
             if (post.hasRequests()) {
                 answerTimes.recordDuration(nowNanos - post.startNanos);
             }
-        } else if (status != Post.Status.REFUSED && post.startNanos > backoffStartNanos) {
+        } else if (status != Post.Status.REFUSED
+                && status != Post.Status.INVALID
+                && post.startNanos > backoffStartNanos) {
             // Concurrent posts that fail together count as one failure.
             backoffStartNanos = nowNanos;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);

@@ -42,6 +42,11 @@ final class RelayedBatch {
         }
     }
 
+    /** An owner puts no other line into a batch with these. */
+    boolean hasRecallNotices() {
+        return kinds[0] == LineKind.RECALL;
+    }
+
     long getSentNanos() {
         return frame.sentNanos;
     }

@@ -83,6 +83,23 @@ class PushDeliveryTest {
     }
 
     @Test
+    void postsRecallNoticesApartAndDropsOnlyASingleOneThatIsInvalid() {
+        List<Batch> merged = List.of(
+                cluster.addRecallNotice(0, BANK, MergeGroup.NEW), cluster.addRecallNotice(5, BANK, MergeGroup.NEW));
+        Batch request = cluster.sendRequest(0, BANK);
+        Batch single = cluster.addRecallNotice(0, BANK, MergeGroup.NONE);
+        cluster.runFor(150);
+        assertThat(posts).map(post -> post.listLines().size()).containsExactlyInAnyOrder(1, 1, 2);
+
+        posts.forEach(post -> post.end(Post.Status.INVALID));
+        cluster.runFor(5);
+
+        assertThat(merged).flatMap(batch -> batch.events).containsExactly("REFUSED_MERGED", "REFUSED_MERGED");
+        assertThat(request.events).containsExactly("REFUSED");
+        assertThat(single.events).as("the owner logs the delivery").containsExactly("verdict");
+    }
+
+    @Test
     void neverMergesTwoEpochsOfAShard() {
         cluster.sendRequest(0, BANK, MergeGroup.NEW, 1);
         cluster.sendRequest(5, BANK, MergeGroup.NEW, 2);

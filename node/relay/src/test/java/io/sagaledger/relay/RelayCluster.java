@@ -234,6 +234,10 @@ final class RelayCluster {
         addTask(node, createTask(ApprovalTask.Type.CREDIT_NOTICE, participantId), EndpointBatch.MergeGroup.NEW, 1);
     }
 
+    Batch addRecallNotice(int node, int participantId, EndpointBatch.MergeGroup group) {
+        return addTask(node, createTask(ApprovalTask.Type.RECALL_REQUESTED, participantId), group, 1);
+    }
+
     private ApprovalTask createTask(ApprovalTask.Type type, int participantId) {
         return new ApprovalTask(
                 type, ApprovalRole.PAYEE, 0, participantId, new TransferId(0, ++lastNumber, 0), 1, 2, 3, 4, null);

@@ -134,6 +134,11 @@ public final class ApprovalEndpointCommand implements Callable<Integer>, Approva
         }
     }
 
+    @Override
+    public void recordRecall(ApprovalRequest notice) {
+        recordOutcome(notice);
+    }
+
     private void validateOptions() {
         if (!pull && signingSecret.isEmpty()) {
             throw new ParameterException(

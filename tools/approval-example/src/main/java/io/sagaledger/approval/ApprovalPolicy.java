@@ -8,4 +8,7 @@ public interface ApprovalPolicy {
 
     /** Called like {@link #decideTransfer}, for a {@code cancel} or {@code credited} notice that is not a remembered repetition. */
     default void recordOutcome(ApprovalRequest notice) {}
+
+    /** Called like {@link #decideTransfer}, for each notice of a recall, which can be a repetition. */
+    default void recordRecall(ApprovalRequest notice) {}
 }

@@ -44,7 +44,11 @@ public record ApprovalRequest(
         /** Reports that the transfer was compensated. */
         CANCEL,
         /** Reports to the payee's participant that the transfer has completed. */
-        CREDITED;
+        CREDITED,
+        /** These three report a recall to both participants. */
+        RECALL_REQUESTED,
+        RECALL_COMPLETED,
+        RECALL_COMPENSATED;
 
         private static final Map<String, Type> BY_JSON_VALUE =
                 Arrays.stream(values()).collect(Collectors.toMap(Type::getJsonValue, type -> type));
@@ -54,7 +58,11 @@ public record ApprovalRequest(
         }
 
         boolean isNotice() {
-            return this == CANCEL || this == CREDITED;
+            return this != APPROVE && this != APPROVE_CREDIT;
+        }
+
+        boolean isRecallNotice() {
+            return this == RECALL_REQUESTED || this == RECALL_COMPLETED || this == RECALL_COMPENSATED;
         }
     }
 
@@ -100,8 +108,7 @@ public record ApprovalRequest(
             }
         }
         if (type == null || transferId.isEmpty() || epoch < 0) {
-            throw new JsonParseException(
-                    parser, "type (approve, approve_credit, cancel or credited), transfer_id and epoch are required");
+            throw new JsonParseException(parser, "a known type, transfer_id and epoch are required");
         }
         try {
             return new ApprovalRequest(

@@ -84,6 +84,11 @@ final class ApprovalService {
     }
 
     void recordOutcome(ApprovalRequest notice) {
+        if (notice.type().isRecallNotice()) {
+            // Its deadline is weeks away, which is too long to remember it.
+            policy.recordRecall(notice);
+            return;
+        }
         Review review = getOrCreateReview(notice);
         if (!review.ended && notice.epoch() >= review.highestEpoch) {
             review.ended = true;

@@ -33,6 +33,11 @@ public final class PullingBank implements MessageHandler {
         policy.recordOutcome(toRequest(notice));
     }
 
+    @Override
+    public synchronized void recordRecall(Message notice) {
+        policy.recordRecall(toRequest(notice));
+    }
+
     private static ApprovalRequest toRequest(Message message) {
         return new ApprovalRequest(
                 ApprovalRequest.Type.valueOf(message.type().name()),

@@ -35,7 +35,7 @@ const REASON_DESCRIPTIONS = {
   payee_suspended: "The payee's bank was suspended.",
   currency_mismatch: "The accounts have different currencies.",
   declined: "The payer's bank declined the payment.",
-  rejected: "The payee or the operator rejected the hold.",
+  rejected: "A participant or the operator rejected the hold or recall.",
   voided: "The payer's bank or the operator voided the hold.",
   expired: "The deadline passed without a decision.",
   group_failed: "Another leg of the group failed.",
@@ -48,10 +48,17 @@ const REASON_DESCRIPTIONS = {
 };
 
 /** @param {Transfer} transfer */
+function describeState({ state, kind, group_id }) {
+  if (state === "held" && kind === "recall") {
+    return "No money is reserved. The payer's participant can return it until the deadline.";
+  }
+  return state === "held" && group_id !== undefined ? WAITING_LEG_DESCRIPTION : STATE_DESCRIPTIONS[state];
+}
+
+/** @param {Transfer} transfer */
 export function createTransferDetails(transfer) {
   const { state, reason, currency } = transfer;
-  const stateDescription =
-    state === "held" && transfer.group_id !== undefined ? WAITING_LEG_DESCRIPTION : STATE_DESCRIPTIONS[state];
+  const stateDescription = describeState(transfer);
   const participants = [transfer.payer_participant, transfer.payee_participant];
   return [
     createSummary(transfer.kind, transfer),

@@ -178,7 +178,12 @@ class ApprovalPosterTest {
 
             assertThat(failure).hasMessageContaining("status=" + status);
             assertThat(ApprovalPoster.toResult(null, failure).status())
-                    .isEqualTo(status == 429 || status == 503 ? Post.Status.UNAVAILABLE : Post.Status.REFUSED);
+                    .isEqualTo(
+                            switch (status) {
+                                case 429, 503 -> Post.Status.UNAVAILABLE;
+                                case 400 -> Post.Status.INVALID;
+                                default -> Post.Status.REFUSED;
+                            });
             server.removeContext("/approve");
         }
     }

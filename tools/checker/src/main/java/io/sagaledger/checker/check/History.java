@@ -11,6 +11,7 @@ import io.sagaledger.checker.history.Event;
 import io.sagaledger.checker.history.FaultInterval;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.RecallRound;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.ScopedKey;
@@ -50,6 +51,7 @@ final class History {
     final List<RunFailure> failures;
     final List<CapMovement> capMovements;
     final List<CapReading> capReadings;
+    final List<RecallRound> recallRounds;
     final List<AliasUse> aliasUses;
     final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
@@ -79,6 +81,7 @@ final class History {
         failures = selectEvents(events, RunFailure.class).toList();
         capMovements = selectEvents(events, CapMovement.class).toList();
         capReadings = selectEvents(events, CapReading.class).toList();
+        recallRounds = selectEvents(events, RecallRound.class).toList();
         aliasUses = selectEvents(events, AliasUse.class).toList();
         windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()

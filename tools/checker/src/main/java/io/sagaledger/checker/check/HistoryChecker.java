@@ -19,6 +19,7 @@ public final class HistoryChecker {
             new WindowCheck(),
             new CapCheck(),
             new AliasCheck(),
+            new RecallCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),

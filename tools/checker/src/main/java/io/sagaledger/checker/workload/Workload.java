@@ -26,6 +26,7 @@ public final class Workload {
     }
 
     private static final int MAX_CONCURRENT_SCENARIOS = 600;
+    private static final int RECALL_RACER_COUNT = 3;
     private static final int MAX_SPENDING_PAUSE_MILLIS = 200;
     private static final int MAX_RACE_PAUSE_MILLIS = 3_000;
     private static final Duration DELIVERY_INTERVAL = Duration.ofSeconds(7);
@@ -72,6 +73,10 @@ public final class Workload {
             try (TaskGroup tasks = new TaskGroup(history)) {
                 tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
                 tasks.startTask(() -> aliasRacer.runRounds(() -> stopped));
+                for (int count = 0; count < RECALL_RACER_COUNT; count++) {
+                    var recallRacer = new RecallRacer(api, history, new Random(random.nextLong()));
+                    tasks.startTask(() -> recallRacer.runRounds(() -> stopped));
+                }
                 tasks.startTask(() -> {
                     cappedBank.sendRequests(() -> stopped);
                     cappedBank.payHeadroom();

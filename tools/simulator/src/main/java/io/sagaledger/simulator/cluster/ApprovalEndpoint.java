@@ -50,6 +50,7 @@ public final class ApprovalEndpoint {
     private final List<ApprovalBatch.Line> calls = new ArrayList<>();
     private final Set<SubmitVerdict> answers = new HashSet<>();
     private final Set<Notice> notices = new HashSet<>();
+    private final Map<TransferId, List<ApprovalTask>> recallNoticesById = new HashMap<>();
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
     private final List<Consumer<ApprovalTask>> creditListeners = new ArrayList<>();
     private double failureProbability;
@@ -90,6 +91,18 @@ public final class ApprovalEndpoint {
     /** Returns whether the service has given {@code verdict}. */
     public boolean hasAnswered(SubmitVerdict verdict) {
         return answers.contains(verdict);
+    }
+
+    public List<ApprovalTask> listRecallNotices(TransferId id) {
+        return recallNoticesById.getOrDefault(id, List.of());
+    }
+
+    /** Returns whether the participant has been asked about one of its debits. */
+    public boolean approvesDebits(int participantId) {
+        return calls.stream()
+                .map(ApprovalBatch.Line::task)
+                .anyMatch(task ->
+                        !task.isNotice() && task.role() == ApprovalRole.PAYER && task.participantId() == participantId);
     }
 
     public boolean hasReceivedNotice(TransferId id, ApprovalRole role) {
@@ -196,7 +209,11 @@ public final class ApprovalEndpoint {
         if (task.isNotice()) {
             trace.recordEvent(TraceEvent.OUTCOME_NOTIFIED, line);
             notices.add(new Notice(task.id(), task.role()));
-            if (task.type() == ApprovalTask.Type.CREDIT_NOTICE) {
+            if (task.isRecallNotice()) {
+                recallNoticesById
+                        .computeIfAbsent(task.id(), _ -> new ArrayList<>())
+                        .add(task);
+            } else if (task.type() == ApprovalTask.Type.CREDIT_NOTICE) {
                 creditListeners.forEach(listener -> listener.accept(task));
             }
             return null;

@@ -75,6 +75,10 @@ final class AccessChecker {
         if (decision.getRequest() instanceof VoidHold) {
             return !transfer.attributes().voidable() && writes.isPermitted(decision, transfer);
         }
+        if (transfer.kind() == TransferKind.RECALL) {
+            // A refund or a restriction can refuse any accept.
+            return decision.getRequest() instanceof AcceptHold && writes.isPermitted(decision, transfer);
+        }
         boolean anotherAmount = decision.getRequest() instanceof AcceptHold accept
                 && Observations.hasStep(transfer, Step.Name.ACCEPT)
                 && !capturesAmountOf(accept, transfer);
@@ -136,6 +140,7 @@ final class AccessChecker {
 
     private static boolean hasReachedPayee(Response.Transfer transfer) {
         return transfer.payer() == 0
+                || transfer.kind() == TransferKind.RECALL
                 || transfer.creditApprovalRequested()
                 || Observations.hasStep(transfer, Step.Name.CREDIT)
                 || Observations.hasStep(transfer, Step.Name.RESOLVE_PAYEE);

@@ -31,7 +31,9 @@ final class AccountRuleChecker {
     }
 
     void checkTransfer(Response.Transfer transfer) {
-        if (transfer.payer() != 0) {
+        if (transfer.kind() == TransferKind.RECALL) {
+            checkRecallPayer(transfer);
+        } else if (transfer.payer() != 0) {
             checkPayerStatus(transfer);
             checkPayerLimits(transfer);
         }
@@ -48,7 +50,9 @@ final class AccountRuleChecker {
         if (operation.isConfirmedRead() || operation.isWrite()) {
             operation.listAccounts().forEach(account -> checkShownStatus(operation, account));
             operation.listTransfers().stream()
-                    .filter(transfer -> transfer.state() == TransferState.APPROVING)
+                    // The operator can accept a recall after its freeze.
+                    .filter(transfer ->
+                            transfer.state() == TransferState.APPROVING && transfer.kind() != TransferKind.RECALL)
                     .forEach(transfer -> checkSurvivedNoFreeze(operation, transfer));
         }
     }
@@ -58,6 +62,18 @@ final class AccountRuleChecker {
         List<AccountStatus> statuses = listStatuses(account.id(), operation.getStartTime(), operation.getEndTime());
         Invariant.SETTINGS_ENFORCED.checkCondition(
                 statuses.contains(account.status()), "%s has none of the statuses %s", operation, statuses);
+    }
+
+    /** An accept ignores the limits and some freezes, but no closure. */
+    private void checkRecallPayer(Response.Transfer recall) {
+        List<AccountStatus> statuses =
+                listStatuses(recall.payer(), writes.getStartTime(recall), observations.findTerminalTime(recall.id()));
+        checkRule(
+                !Observations.hasStep(recall, Step.Name.HOLD)
+                        || statuses.stream().anyMatch(status -> status != AccountStatus.CLOSED),
+                recall,
+                "the payer's status",
+                statuses);
     }
 
     private void checkPayerStatus(Response.Transfer transfer) {
@@ -159,7 +175,11 @@ final class AccountRuleChecker {
         };
 
         checkRule(
-                justified && (confirmed || transfer.reason() == Reason.VOIDED || !Observations.isDecided(transfer)),
+                justified
+                        && (confirmed
+                                || transfer.kind() == TransferKind.RECALL
+                                || transfer.reason() == Reason.VOIDED
+                                || !Observations.isDecided(transfer)),
                 transfer,
                 "the payee",
                 payee + " with " + statuses);

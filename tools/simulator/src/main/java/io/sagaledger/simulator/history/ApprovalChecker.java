@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
@@ -40,7 +41,10 @@ final class ApprovalChecker {
                         .forEach(step -> checkVerdict(transfer, role, step));
             }
         }
-        List.copyOf(endpoint.getCalls()).forEach(line -> checkCall(line.task()));
+        List.copyOf(endpoint.getCalls()).stream()
+                .map(ApprovalBatch.Line::task)
+                .filter(task -> !task.isRecallNotice())
+                .forEach(this::checkCall);
     }
 
     private void checkVerdict(Response.Transfer transfer, ApprovalRole role, Step step) {

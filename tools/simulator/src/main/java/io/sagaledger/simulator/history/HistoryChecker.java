@@ -92,6 +92,7 @@ public final class HistoryChecker {
         Response.Audit audit = readAudit(node);
         FinalLedgerReader.SiteLedger ledger = new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites();
         LossChecker.checkLosses(ledger, audit);
+        RecallChecker.checkTotals(ledger.transfers());
         // Every group must end, unless its coordinator has lost it.
         client.executeAll(node, GroupChecker.createOutcomeReads(ledger.transfers()), Response.class);
         readPositions();
@@ -168,6 +169,7 @@ public final class HistoryChecker {
         windows.checkStamps(ledger, client.awaitAllResponses(), observations, writes);
         new AliasChecker(operations, writes).checkAliases(ledger);
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
+        new RecallChecker(cluster, ledger).checkRecalls();
         new ApprovalChecker(cluster, ledger, writes, participants).checkApprovals();
     }
 

@@ -2,12 +2,9 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.simulator.runtime.Invariant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Checks that the final entries, transfers, accounts and audit agree with each other. */
@@ -23,7 +20,7 @@ final class LedgerChecker {
     void checkLedger(List<Response.Account> accounts, Response.Audit audit) {
         ledger.getAccounts().forEach(this::checkEntries);
         ledger.getTransfers().forEach(this::checkEffects);
-        checkRefunds();
+        RecallChecker.checkTotals(ledger.getTransfers());
         accounts.stream()
                 .collect(Collectors.groupingBy(Response.Account::currency))
                 .forEach((currency, members) -> checkTotals(currency, members, audit));
@@ -99,21 +96,6 @@ final class LedgerChecker {
                         new Effect(transfer.payer(), AccountEntry.Type.RELEASE, heldAmount - settledAmount),
                         new Effect(transfer.payer(), AccountEntry.Type.SETTLE, settledAmount));
         };
-    }
-
-    private void checkRefunds() {
-        Map<TransferId, Long> refundedAmounts = new HashMap<>();
-        for (Response.Transfer refund : ledger.getTransfers()) {
-            if (refund.refundOf() != null) {
-                Response.Transfer original = ledger.getTransfer(refund.refundOf());
-                long refundedAmount = refundedAmounts.merge(original.id(), refund.capturedAmount(), Long::sum);
-                Invariant.P5_CONSERVATION.checkCondition(
-                        refundedAmount <= original.capturedAmount(),
-                        "refunds of %s total %s",
-                        original,
-                        refundedAmount);
-            }
-        }
     }
 
     private void checkTotals(String currency, List<Response.Account> accounts, Response.Audit audit) {

@@ -23,7 +23,7 @@ final class OutcomeChecker {
                 !writes.listCreations(transfer).isEmpty(), "every request for %s was refused", transfer);
         boolean consistent = transfer.state() == TransferState.COMPLETED
                 ? transfer.reason() == null
-                        && (transfer.kind() == TransferKind.HOLD || transfer.capturedAmount() == transfer.amount())
+                        && (awaitsAccept(transfer) || transfer.capturedAmount() == transfer.amount())
                 : transfer.reason() != null && transfer.capturedAmount() == 0 && transfer.fee() == 0;
         Invariant.P2_ONE_OUTCOME.checkCondition(
                 consistent, "%s is neither fully completed nor fully compensated", transfer);
@@ -32,8 +32,12 @@ final class OutcomeChecker {
         transfer.steps().forEach(step -> checkDeadline(transfer, step));
     }
 
+    private static boolean awaitsAccept(Response.Transfer transfer) {
+        return transfer.kind() == TransferKind.HOLD || transfer.kind() == TransferKind.RECALL;
+    }
+
     private boolean hasRequiredDecision(Response.Transfer transfer) {
-        if (transfer.kind() == TransferKind.HOLD && transfer.state() == TransferState.COMPLETED) {
+        if (awaitsAccept(transfer) && transfer.state() == TransferState.COMPLETED) {
             return writes.containsDecision(transfer, new AcceptHold(transfer.id(), transfer.capturedAmount()))
                     || (transfer.capturedAmount() == transfer.amount()
                             && writes.containsDecision(transfer, new AcceptHold(transfer.id(), 0)));
@@ -42,7 +46,9 @@ final class OutcomeChecker {
             return transfer.attributes().voidable() && writes.containsDecision(transfer, new VoidHold(transfer.id()));
         }
         return transfer.reason() != Reason.REJECTED
-                || writes.containsDecision(transfer, new RejectHold(transfer.id(), transfer.reasonCode()));
+                || writes.containsDecision(
+                        transfer,
+                        new RejectHold(transfer.id(), transfer.attributes().decisionReasonCode()));
     }
 
     private static void checkDeadline(Response.Transfer transfer, Step step) {

@@ -6,7 +6,6 @@ import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.ListAccounts;
@@ -28,8 +27,8 @@ record ParticipantChecker(ChangeLog changes, Observations observations, WriteInd
         if (transfer.payer() == 0 || transfer.payee() == 0) {
             return;
         }
-        List<Boolean> exemptions = writes.listCreations(transfer).stream()
-                .map(creation -> transfer.kind() == TransferKind.REFUND
+        List<Boolean> exemptions = writes.listDebitRequests(transfer).stream()
+                .map(creation -> transfer.kind().returnsOriginal()
                         && creation.getPrincipal().isOperator())
                 .toList();
         if (transfer.reason() == Reason.PAYER_SUSPENDED) {

@@ -7,8 +7,10 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +44,7 @@ final class QuotaChecker {
             }
             if (operation.hasError(ErrorCode.QUOTA_EXCEEDED)) {
                 Invariant.SETTINGS_ENFORCED.checkCondition(
-                        listPayers(operation.getRequest()).stream()
+                        listRequestingAccounts(operation.getRequest()).stream()
                                 .anyMatch(payer -> quotasByParticipantId.containsKey(getParticipantId(payer))),
                         "no quota applies to %s",
                         operation);
@@ -75,7 +77,10 @@ final class QuotaChecker {
         for (Response.Transfer saga : ledger.getTransfers()) {
             long startTime = writes.getCreationDeadline(saga);
             long endTime = lastOpenTimes.getOrDefault(saga.id(), 0L);
-            if (startTime < endTime && saga.payer() != 0 && getParticipantId(saga.payer()) == participantId) {
+            if (startTime < endTime
+                    && saga.payer() != 0
+                    && getParticipantId(saga.kind() == TransferKind.RECALL ? saga.payee() : saga.payer())
+                            == participantId) {
 
                 countChanges.merge(startTime, 1, Integer::sum);
                 countChanges.merge(endTime, -1, Integer::sum);
@@ -98,8 +103,9 @@ final class QuotaChecker {
         return Objects.requireNonNull(observations.findAccount(account)).participantId();
     }
 
-    private static List<Long> listPayers(Request request) {
+    private static List<Long> listRequestingAccounts(Request request) {
         return switch (request) {
+            case CreateRecall recall -> List.of(recall.payee());
             case Request.Payment payment -> List.of(payment.account());
             case CreateTransferGroup group ->
                 group.legs().stream().map(GroupLeg::payer).toList();

@@ -13,6 +13,7 @@ import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -105,8 +106,15 @@ final class ResponseChecker {
             case FORBIDDEN -> !operation.getPrincipal().isOperator() || request instanceof CreateAccount;
             case NET_DEBIT_CAP_EXCEEDED -> request instanceof BookSettlement settlement && settlement.amount() < 0;
             case STALE_EPOCH -> request instanceof SubmitVerdict;
+            case RECALL_EXISTS -> request instanceof CreateRecall;
+            case INSUFFICIENT_FUNDS ->
+                request instanceof AcceptHold accept
+                        && ledger.getTransfer(accept.id()).kind() == TransferKind.RECALL;
             case INVALID_STATE ->
-                request instanceof AcceptHold || request instanceof RejectHold || request instanceof VoidHold;
+                request instanceof CreateRecall
+                        || request instanceof AcceptHold
+                        || request instanceof RejectHold
+                        || request instanceof VoidHold;
             // ReadOrderChecker and AccessChecker decide whether the transfer should have been found.
             case TRANSFER_NOT_FOUND ->
                 !operation.isWrite() || !operation.getPrincipal().isOperator();
@@ -130,8 +138,9 @@ final class ResponseChecker {
         for (Response.Transfer event : events) {
             checkTransfer(operation, event);
             boolean hasNotice = read.includesHolds()
-                    && event.kind() == TransferKind.HOLD
-                    && Observations.hasStep(event, Step.Name.RESOLVE_PAYEE);
+                    && (event.kind() == TransferKind.RECALL
+                            || (event.kind() == TransferKind.HOLD
+                                    && Observations.hasStep(event, Step.Name.RESOLVE_PAYEE)));
             boolean valid = event.state().isTerminal()
                     ? read.offset() > 0 || hasNotice == announcedIds.contains(event.id())
                     : hasNotice && event.state() == TransferState.HELD && announcedIds.add(event.id());
@@ -143,9 +152,15 @@ final class ResponseChecker {
         Response.Transfer last = ledger.getTransfer(transfer.id());
         boolean consistent = transfer.state().isTerminal()
                 ? transfer.equals(last)
-                : Collections.indexOfSubList(last.steps(), transfer.steps()) == 0
-                        && transfer.metadata().equals(last.metadata());
+                : hasEarlierSteps(transfer, last) && transfer.metadata().equals(last.metadata());
         Invariant.P2_ONE_OUTCOME.checkCondition(consistent, "%s contradicts the outcome %s", operation, last);
+    }
+
+    /** A recall that waits for its cap already lists its accept, which follows {@code reserve_cap} in the list. */
+    private static boolean hasEarlierSteps(Response.Transfer view, Response.Transfer last) {
+        return view.kind() == TransferKind.RECALL
+                ? last.steps().containsAll(view.steps())
+                : Collections.indexOfSubList(last.steps(), view.steps()) == 0;
     }
 
     private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
@@ -159,6 +174,7 @@ final class ResponseChecker {
         boolean mayBeInFlight = switch (operation.getRequest()) {
             case CreateTransfer request ->
                 !request.waitForOutcome() || (request.hold() && transfer.state() != TransferState.APPROVING);
+            case CreateRecall _ -> transfer.state() == TransferState.HELD;
             case SubmitVerdict _, CreateTransferGroup _ -> true;
             default -> !operation.isWrite();
         };

@@ -3,12 +3,15 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 
 /** An idempotency key with the account to which it is scoped. */
 record ScopedKey(long account, String key) {
     /** The quoted form of a key names the same key as the bare form. No simulated key needs an escape. */
     static ScopedKey of(Request.ForKey request) {
-        return new ScopedKey(request.account(), request.key().replace("\"", ""));
+        String key = request.key().replace("\"", "");
+        return new ScopedKey(request.account(), request instanceof CreateRecall recall ? recall.original() + key : key);
     }
 
     /** Only the first leg has the key of its group. */
@@ -17,6 +20,9 @@ record ScopedKey(long account, String key) {
     }
 
     static ScopedKey of(Response.Transfer transfer) {
+        if (transfer.kind() == TransferKind.RECALL) {
+            return new ScopedKey(transfer.payer(), transfer.refundOf() + transfer.key());
+        }
         GroupMembership group = transfer.attributes().group();
         if (group != null) {
             return ofLeg(transfer.payer(), transfer.key(), group.legIndex());

@@ -4,6 +4,8 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
@@ -202,8 +204,9 @@ final class Versions {
 
     private Stream<Version> streamEntryVersions(Response.Transfer transfer) {
         return ledger.getPostings(transfer.id()).stream()
-                .filter(posting ->
-                        transfer.state().isTerminal() || posting.entry().type() == AccountEntry.Type.HOLD)
+                .filter(posting -> transfer.state().isTerminal()
+                        || (posting.entry().type() == AccountEntry.Type.HOLD
+                                && Observations.hasStep(transfer, Step.Name.HOLD)))
                 .map(Versions::getVersion);
     }
 
@@ -212,9 +215,11 @@ final class Versions {
     }
 
     private static Version getVersion(Response.Transfer transfer) {
-        // A transfer passes through approving and crediting again once the payee's participant is asked.
-        boolean secondPass =
-                transfer.creditApprovalRequested() || transfer.state().isTerminal();
+        // A transfer passes through approving and crediting again once the payee's participant is asked, and a recall
+        // after it was held.
+        boolean secondPass = transfer.creditApprovalRequested()
+                || (transfer.kind() == TransferKind.RECALL && transfer.state() != TransferState.HELD)
+                || transfer.state().isTerminal();
         return new Version(
                 ScopedKey.of(transfer),
                 transfer.state().ordinal() + (secondPass ? (long) TransferState.values().length : 0));

@@ -9,6 +9,8 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -50,6 +52,15 @@ final class WriteIndex {
                 .toList();
     }
 
+    /** Returns the attempts that could have made {@code transfer} hold its amount, which for a recall are its accepts. */
+    List<Operation> listDebitRequests(Response.Transfer transfer) {
+        return transfer.kind() != TransferKind.RECALL
+                ? listCreations(transfer)
+                : streamDecisions(transfer)
+                        .filter(decision -> decision.getRequest() instanceof AcceptHold)
+                        .toList();
+    }
+
     /** Returns the logical time before which {@code transfer} did not exist. */
     long getStartTime(Response.Transfer transfer) {
         return listCreations(transfer).getFirst().getStartTime();
@@ -81,6 +92,7 @@ final class WriteIndex {
                 || observations.actsFor(
                         operation.getPrincipal(),
                         operation.getRequest() instanceof VoidHold
+                                        || transfer.kind() == TransferKind.RECALL
                                         || (operation.getRequest() instanceof SubmitVerdict verdict
                                                 && verdict.role() == ApprovalRole.PAYER)
                                 ? transfer.payer()
@@ -105,6 +117,9 @@ final class WriteIndex {
                                 .get(GroupChecker.getMembership(transfer).legIndex());
                         yield transfer.payee() == leg.payee() && transfer.amount() == leg.amount();
                     }
+                    case CreateRecall recall ->
+                        transfer.kind() == TransferKind.RECALL
+                                && recall.original().equals(transfer.refundOf());
                     case CreateRefund refund ->
                         refund.original().equals(transfer.refundOf()) && transfer.amount() == refund.amount();
                     case CreateTransfer request ->

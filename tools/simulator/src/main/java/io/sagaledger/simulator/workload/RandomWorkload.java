@@ -28,6 +28,7 @@ import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -67,6 +68,7 @@ public final class RandomWorkload {
     private final WorkloadFixture fixture;
     private final RequestGenerator generator;
     private final AliasWorkload aliases;
+    private final RecallWorkload recalls;
     private final long intervalNanos;
     private final Map<Map.Entry<TransferId, ApprovalRole>, Boolean> lastVerdicts = new HashMap<>();
     private final Set<TransferId> scheduledHolds = new HashSet<>();
@@ -81,6 +83,7 @@ public final class RandomWorkload {
         fixture = new WorkloadFixture(random.split());
         generator = new RequestGenerator(
                 random.split(), fixture, cluster.getTopology().sharding().shardCount());
+        recalls = new RecallWorkload(client, fixture, generator, random.split());
         intervalNanos = Randoms.generateLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         aliases = new AliasWorkload(cluster, recorder, random.split());
     }
@@ -163,6 +166,7 @@ public final class RandomWorkload {
     private Principal choosePrincipal(Request request) {
         return switch (request) {
             case Deposit _, Withdraw _, SweepFees _ -> Principal.OPERATOR;
+            case CreateRecall recall -> fixture.choosePrincipal(recall.payee());
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
             case GetTransfer _, GetTransferGroup _, GetPositions _, ListHolds _, ListAccounts _ ->
                 random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
@@ -238,6 +242,9 @@ public final class RandomWorkload {
             if (random.nextInt(8) == 0) {
                 scheduleRequest(0, generator.createRefund(transfer));
                 scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), generator.createRefund(transfer));
+            }
+            if (random.nextInt(5) == 0) {
+                recalls.recallPayment(transfer);
             }
         }
     }
