@@ -146,6 +146,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Runs of the rebuilt data path](data-path-results.md)
 - [Separate machines](separate-machines.md)
 - [The new data path on separate machines](machines-two-commits.md)
+- [A hundred machines](hundred-machines.md)
 - [Results of 0.3.0 on separate machines](cluster-results.md)
 - [Scale-out of the rebuilt data path](scale-out.md)
 
