@@ -13,6 +13,12 @@ import java.util.stream.IntStream;
 public final class SessionReceiver {
     static final long STREAM_ACK_INTERVAL_NANOS = 25 * SessionLimits.MILLISECOND_NANOS;
 
+    /** For data that no congestion window waits for. A node has a session with every other, so prompt answers would be a third of its packets. */
+    private static final long LAZY_ACK_INTERVAL_NANOS = 250 * SessionLimits.MILLISECOND_NANOS;
+
+    /** Between sites, less than this cannot fill a link. Within a site there is no congestion control. */
+    private static final long MIN_PROMPT_BYTES = 2 << 10;
+
     static final long DATAGRAM_ACK_INTERVAL_NANOS = 10 * SessionLimits.MILLISECOND_NANOS;
     private static final long MAX_UNACKNOWLEDGED_BYTES = 512 << 10;
 
@@ -25,20 +31,23 @@ public final class SessionReceiver {
     private final RangeSet packetNumbers = new RangeSet();
     private final ParityDecoder parityDecoder = new ParityDecoder();
     private final ByteWriter buffer = new ByteWriter();
-    private long nextStreamAckNanos;
+    private final boolean wideArea;
+    private long streamAckNanos;
+    private boolean hasStreamProbe;
     private long nextDatagramAckNanos;
     private boolean hasNewStreamPacket;
     private boolean hasNewDatagram;
     private long unacknowledgedBytes;
     private long recoveredPacketCount;
 
-    public SessionReceiver(PacketSink sink, FrameConsumer consumer, long nowNanos) {
+    public SessionReceiver(PacketSink sink, FrameConsumer consumer, boolean wideArea, long nowNanos) {
+ this.wideArea = wideArea;
         this.sink = sink;
         this.consumer = consumer;
         assemblers = IntStream.range(0, SessionLimits.LANE_COUNT)
                 .mapToObj(laneCode -> new FrameAssembler(laneCode, consumer))
                 .toList();
-        nextStreamAckNanos = nowNanos;
+        streamAckNanos = nowNanos - LAZY_ACK_INTERVAL_NANOS;
         nextDatagramAckNanos = nowNanos;
     }
 
@@ -68,6 +77,7 @@ public final class SessionReceiver {
         }
         switch (type) {
             case PacketType.DATA -> {
+hasStreamProbe |= carrier == Carrier.STREAM && !packet.hasRemaining();
                 while (packet.hasRemaining() && packet.getArray()[packet.getPosition()] != PacketType.PADDING) {
                     assemblers.get(readLaneCode(packet)).readFragment(packet);
                 }
@@ -113,10 +123,13 @@ public final class SessionReceiver {
     }
 
     private void acknowledgeStream(long nowNanos) {
+        boolean prompt = hasStreamProbe || (wideArea && unacknowledgedBytes >= MIN_PROMPT_BYTES);
         if (hasNewStreamPacket
-                && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
+                && (nowNanos - streamAckNanos >= (prompt ? STREAM_ACK_INTERVAL_NANOS : LAZY_ACK_INTERVAL_NANOS)
+                        || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {
-            nextStreamAckNanos = nowNanos + STREAM_ACK_INTERVAL_NANOS;
+            streamAckNanos = nowNanos;
+            hasStreamProbe = false;
             sendAcknowledgement(Carrier.STREAM, nowNanos);
         }
         hasNewStreamPacket = false;

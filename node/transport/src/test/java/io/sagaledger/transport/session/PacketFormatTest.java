@@ -85,6 +85,7 @@ class PacketFormatTest {
                 sink,
                 (laneCode, worker, payload) -> deliveredFrames.add(
                         "%d/%d/%s".formatted(laneCode, worker, HexFormat.of().formatHex(payload))),
+                true,
                 0);
     }
 
