@@ -44,7 +44,8 @@ final class InboundSession implements SessionSockets.PacketHandler {
                                 frames.onFrame(sourceNode, Lane.fromCode(laneCode), worker, payload)
                         : (laneCode, _, payload) ->
                                 frames.onFrameOfOtherRecovery(sourceNode, Lane.fromCode(laneCode), payload),
- config.wideAreaPeers().test(sourceNode), System.nanoTime());
+                config.wideAreaPeers().test(sourceNode),
+                System.nanoTime());
         idleTimeout = new IdleTimeout(connection.eventLoop(), config.silenceTimeoutMillis(), this::close);
     }
 

@@ -41,7 +41,7 @@ public final class SessionReceiver {
     private long recoveredPacketCount;
 
     public SessionReceiver(PacketSink sink, FrameConsumer consumer, boolean wideArea, long nowNanos) {
- this.wideArea = wideArea;
+        this.wideArea = wideArea;
         this.sink = sink;
         this.consumer = consumer;
         assemblers = IntStream.range(0, SessionLimits.LANE_COUNT)
@@ -77,7 +77,7 @@ public final class SessionReceiver {
         }
         switch (type) {
             case PacketType.DATA -> {
-hasStreamProbe |= carrier == Carrier.STREAM && !packet.hasRemaining();
+                hasStreamProbe |= carrier == Carrier.STREAM && !packet.hasRemaining();
                 while (packet.hasRemaining() && packet.getArray()[packet.getPosition()] != PacketType.PADDING) {
                     assemblers.get(readLaneCode(packet)).readFragment(packet);
                 }

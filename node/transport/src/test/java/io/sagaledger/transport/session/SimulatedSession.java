@@ -77,7 +77,9 @@ final class SimulatedSession {
         sender = new SessionSender(forward, true, 0);
         receiver = new SessionReceiver(
                 backward,
-                (laneCode, worker, payload) -> deliveries.add(new Delivery(laneCode, worker, payload, nowNanos)), true, getReceiverNanos());
+                (laneCode, worker, payload) -> deliveries.add(new Delivery(laneCode, worker, payload, nowNanos)),
+                true,
+                getReceiverNanos());
         repeatTask(100 * MILLISECOND, Long.MAX_VALUE, this::maintainSession);
         runFor(1_000);
     }
