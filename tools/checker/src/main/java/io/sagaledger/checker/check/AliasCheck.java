@@ -49,7 +49,13 @@ final class AliasCheck implements Check {
                     "an alias did not name this account during the request",
                     use,
                     possibleAccounts);
-            if (use.kind() == AliasUse.Kind.PAYMENT) {
+            if (use.outcome().equals(AliasUse.NOT_FOUND)) {
+                AliasUse original = originalsByKey.get(use.key());
+                violations.requireThat(
+                        original == null || original.endMicros() >= use.startMicros(),
+                        "a retry misses its original",
+                        use);
+            } else if (use.kind() == AliasUse.Kind.PAYMENT) {
                 AliasUse original = originalsByKey.computeIfAbsent(use.key(), _ -> use);
                 violations.requireThat(
                         original.outcome().equals(use.outcome()) && original.account() == use.account(),

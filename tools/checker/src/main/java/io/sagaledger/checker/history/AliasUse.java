@@ -13,6 +13,9 @@ public record AliasUse(
     public static final String SUCCEEDED = "succeeded";
     public static final String UNKNOWN = "unknown";
 
+    /** The outcome of a payment whose payer's alias does not exist. It starts no transfer. */
+    public static final String NOT_FOUND = "alias_not_found";
+
     public enum Kind {
         /** The changes of one alias do not overlap, and none follows one whose outcome is unknown. */
         CHANGE,

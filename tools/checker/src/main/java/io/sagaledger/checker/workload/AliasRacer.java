@@ -16,10 +16,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
-/** Moves, deletes and creates one alias while it is being paid, and repeats earlier payments. */
+/** Moves, deletes and creates one alias while payments name it as payer or payee, and repeats earlier payments. */
 final class AliasRacer {
     private static final int TARGET_COUNT = 5;
-    private static final int PAYER_COUNT = 4;
+    private static final int OTHER_PARTY_COUNT = 4;
     private static final long OPENING_BALANCE = 1_000_000_000;
     private static final long MIN_ACCOUNT_ID = 5L << 50;
 
@@ -48,7 +48,7 @@ final class AliasRacer {
         this.random = random;
         String currency = provisioner.createCurrency();
         try (TaskGroup tasks = new TaskGroup(history)) {
-            LongStream.range(firstAccount, firstAccount + TARGET_COUNT + PAYER_COUNT)
+            LongStream.range(firstAccount, firstAccount + TARGET_COUNT + OTHER_PARTY_COUNT)
                     .forEach(id -> tasks.startTask(() -> provisioner.sendRequest(
                             "POST",
                             "/v1/accounts",
@@ -65,7 +65,7 @@ final class AliasRacer {
 
     private boolean runRound() throws InterruptedException {
         try (TaskGroup tasks = new TaskGroup(history)) {
-            for (int index = 0; index < PAYER_COUNT; index++) {
+            for (int index = 0; index < OTHER_PARTY_COUNT; index++) {
                 tasks.startTask(() -> {
                     Thread.sleep(random.nextInt(MAX_PAYMENT_DELAY_MILLIS));
                     sendPayment(createPayment());
@@ -73,7 +73,7 @@ final class AliasRacer {
             }
             Thread.sleep(CHANGE_DELAY_MILLIS);
             boolean changed = changeAlias();
-            for (int index = 0; index < PAYER_COUNT; index++) {
+            for (int index = 0; index < OTHER_PARTY_COUNT; index++) {
                 tasks.startTask(() -> sendPayment(createPayment()));
             }
             tasks.startTask(this::lookUpAlias);
@@ -99,16 +99,17 @@ final class AliasRacer {
     private void lookUpAlias() throws InterruptedException {
         long startMicros = Micros.readClock();
         JsonNode body = sender.sendLine(addAlias(createLine("lookup_alias")));
-        JsonNode found = body.path("code").asText().equals("alias_not_found") ? Json.MAPPER.createObjectNode() : body;
+        JsonNode found = omitMiss(body);
         recordUse(AliasUse.Kind.LOOKUP, "", found.path("account").asLong(), startMicros, found, AliasUse.SUCCEEDED);
     }
 
     private ObjectNode createPayment() {
+        boolean namesPayer = random.nextInt(3) == 0;
         ObjectNode line = createLine("create_transfer")
-                .put("key", UUID.randomUUID().toString())
-                .put("payer", firstAccount + TARGET_COUNT + random.nextInt(PAYER_COUNT))
+                .put(namesPayer ? "transaction_id" : "key", UUID.randomUUID().toString())
+                .put(namesPayer ? "payee" : "payer", firstAccount + TARGET_COUNT + random.nextInt(OTHER_PARTY_COUNT))
                 .put("amount", 1);
-        addAlias(line.putObject("payee_alias"));
+        addAlias(line.putObject(namesPayer ? "payer_alias" : "payee_alias"));
         payments.add(line);
         return line;
     }
@@ -116,13 +117,20 @@ final class AliasRacer {
     private void sendPayment(ObjectNode line) throws InterruptedException {
         long startMicros = Micros.readClock();
         JsonNode body = sender.sendLine(line);
+        boolean namesPayer = line.has("payer_alias");
+        JsonNode result = omitMiss(body);
         recordUse(
                 AliasUse.Kind.PAYMENT,
-                line.get("key").asText(),
-                body.path("payee").asLong(),
+                line.get(namesPayer ? "transaction_id" : "key").asText(),
+                result.path(namesPayer ? "payer" : "payee").asLong(),
                 startMicros,
-                body,
-                body.path("id").asText());
+                result,
+                result.path("id").asText(AliasUse.NOT_FOUND));
+    }
+
+    /** Replaces the error for an unknown alias with a result that has no account. */
+    private static JsonNode omitMiss(JsonNode body) {
+        return body.path("code").asText().equals(AliasUse.NOT_FOUND) ? Json.MAPPER.createObjectNode() : body;
     }
 
     private void recordUse(

@@ -40,6 +40,16 @@ class AliasCheckTest {
     }
 
     @Test
+    void requiresTheOriginalTransferForARetryAfterADeletion() {
+        assertThat(countViolations(
+                        CREATION,
+                        createPayment(1, 11, 15, "id"),
+                        createChange(0, 20, 30, AliasUse.SUCCEEDED),
+                        createPayment(0, 40, 50, AliasUse.NOT_FOUND)))
+                .isOne();
+    }
+
+    @Test
     void reportsARefusal() {
         assertThat(countViolations(
                         new AliasUse(AliasUse.Kind.REFUSAL, "alias", "key", 0, 0, 1, "idempotency_key_reused")))

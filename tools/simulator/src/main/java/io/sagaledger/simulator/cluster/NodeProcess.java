@@ -178,7 +178,8 @@ public final class NodeProcess {
 
     /** Does what the gateway does with a parsed request. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (request instanceof CreateTransfer transfer && transfer.needsResolution()) {
+        if (request instanceof CreateTransfer transfer
+                && (transfer.needsResolution() || transfer.attributes().hasTransactionId())) {
             submitRow(principal, request, callback);
             return;
         }

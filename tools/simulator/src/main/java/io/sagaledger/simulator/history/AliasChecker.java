@@ -1,13 +1,16 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.AliasHash;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.simulator.runtime.Invariant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +70,43 @@ final class AliasChecker {
                 long account = read.getResponse() instanceof Response.Alias alias ? alias.account() : 0;
                 checkAccount(read, lookup.alias(), account, read.getStartTime(), read.getEndTime());
             }
+        }
+        Map<String, Operation> originalsByKey = new HashMap<>();
+        operations.stream()
+                .filter(Operation::hasResult)
+                .sorted(Comparator.comparingLong(Operation::getEndTime))
+                .forEach(operation -> {
+                    if (operation.getRequest() instanceof CreateTransfer request
+                            && request.attributes().aliases().payer() != null) {
+                        checkPaymentByPayerAlias(operation, request, originalsByKey);
+                    }
+                });
+    }
+
+    /** Other checkers do not relate the attempts of such a payment, because they can reach different accounts. */
+    private void checkPaymentByPayerAlias(
+            Operation attempt, CreateTransfer request, Map<String, Operation> originalsByKey) {
+        Operation original = originalsByKey.get(request.key());
+        if (attempt.getResponse() instanceof Response.Transfer transfer) {
+            originalsByKey.putIfAbsent(request.key(), attempt);
+            Invariant.P15_ALIASES.checkCondition(
+                    transfer.reason() != Reason.DUPLICATE_TRANSACTION
+                            && (original == null || transfer.equals(original.getResponse())),
+                    "%s is not the result of its original %s",
+                    attempt,
+                    original);
+        } else {
+            Invariant.P15_ALIASES.checkCondition(
+                    original == null || original.getEndTime() > attempt.getStartTime(),
+                    "%s misses its original %s",
+                    attempt,
+                    original);
+            checkAccount(
+                    attempt,
+                    Objects.requireNonNull(request.attributes().aliases().payer()),
+                    0,
+                    attempt.getStartTime(),
+                    attempt.getEndTime());
         }
     }
 

@@ -120,7 +120,8 @@ final class ResponseChecker {
                 !operation.isWrite() || !operation.getPrincipal().isOperator();
             case ACCOUNT_NOT_FOUND -> !request.confirmed();
             // AliasChecker decides whether the alias should have been found.
-            case ALIAS_NOT_FOUND -> request instanceof GetAlias;
+            case ALIAS_NOT_FOUND ->
+                request instanceof GetAlias || (request instanceof CreateTransfer transfer && transfer.account() == 0);
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;
         };

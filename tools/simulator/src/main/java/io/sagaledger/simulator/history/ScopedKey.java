@@ -29,4 +29,9 @@ record ScopedKey(long account, String key) {
         }
         return new ScopedKey(transfer.payer() == 0 ? transfer.payee() : transfer.payer(), transfer.key());
     }
+
+    /** Returns the key of the requests for {@code transfer}. Those that name their payer by an alias have no account. */
+    static ScopedKey ofRequestFor(Response.Transfer transfer) {
+        return transfer.attributes().aliases().payer() == null ? of(transfer) : new ScopedKey(0, transfer.key());
+    }
 }

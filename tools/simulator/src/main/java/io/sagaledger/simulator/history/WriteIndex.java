@@ -47,7 +47,7 @@ final class WriteIndex {
 
     /** Returns the attempts that could have created {@code transfer}, in order of submission. */
     List<Operation> listCreations(Response.Transfer transfer) {
-        return creationsByKey.getOrDefault(ScopedKey.of(transfer), List.of()).stream()
+        return creationsByKey.getOrDefault(ScopedKey.ofRequestFor(transfer), List.of()).stream()
                 .filter(operation -> isResultOf((Request.KeyedWrite) operation.getRequest(), transfer))
                 .toList();
     }
@@ -105,7 +105,7 @@ final class WriteIndex {
     }
 
     static boolean isResultOf(Request.KeyedWrite write, Response.Transfer transfer) {
-        return listKeys(write).contains(ScopedKey.of(transfer))
+        return listKeys(write).contains(ScopedKey.ofRequestFor(transfer))
                 && (write instanceof CreateTransferGroup) == GroupChecker.isLeg(transfer)
                 && switch (write) {
                     case Deposit deposit ->
@@ -139,6 +139,10 @@ final class WriteIndex {
     }
 
     private static List<ScopedKey> listKeys(Request.KeyedWrite write) {
+        if (write instanceof CreateTransfer transfer
+                && transfer.attributes().aliases().payer() != null) {
+            return List.of(new ScopedKey(0, write.key()));
+        }
         ScopedKey key = ScopedKey.of(write);
         return write instanceof CreateTransferGroup group
                 ? group.legs().stream()

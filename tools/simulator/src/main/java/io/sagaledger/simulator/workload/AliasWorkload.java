@@ -9,6 +9,7 @@ import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.alias.CreateAlias;
@@ -36,12 +37,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves, deletes and creates a few aliases while they are being paid. Some payments have an attestation of any age, because no rule may
+ * Moves, deletes and creates a few aliases while payments name them as payer or payee. Some payments have an attestation of any age, because no rule may
  * depend on that age, and some are retries of earlier ones.
  */
 public final class AliasWorkload {
     private static final long FIRST_ACCOUNT = 43_000;
-    private static final int PAYEE_COUNT = 5;
+    private static final int TARGET_COUNT = 5;
     private static final int ALIAS_COUNT = 2;
     private static final long OPENING_BALANCE = 1_000_000;
     private static final long TIMEOUT_MILLIS = 10_000;
@@ -65,9 +66,10 @@ public final class AliasWorkload {
     private final RecordingClient recorder;
     private final WorkloadClient client;
     private final SplittableRandom random;
-    private final List<Long> payers;
-    private final List<Long> payees =
-            LongStream.range(FIRST_ACCOUNT, FIRST_ACCOUNT + PAYEE_COUNT).boxed().toList();
+    private final List<Long> otherParties;
+    private final List<Long> targets = LongStream.range(FIRST_ACCOUNT, FIRST_ACCOUNT + TARGET_COUNT)
+            .boxed()
+            .toList();
     private final List<Alias> aliases;
     private final List<CreateTransfer> payments = new ArrayList<>();
     private int keyCount;
@@ -78,8 +80,8 @@ public final class AliasWorkload {
         this.random = random;
         client = new WorkloadClient(cluster, recorder, random.split(), _ -> {});
         Sharding sharding = cluster.getTopology().sharding();
-        payers = IntStream.range(0, sharding.shardCount())
-                .mapToObj(shard -> LivenessProbe.findAccountInShard(sharding, shard, FIRST_ACCOUNT + PAYEE_COUNT))
+        otherParties = IntStream.range(0, sharding.shardCount())
+                .mapToObj(shard -> LivenessProbe.findAccountInShard(sharding, shard, FIRST_ACCOUNT + TARGET_COUNT))
                 .toList();
         aliases = Stream.generate(Alias::new).limit(ALIAS_COUNT).toList();
     }
@@ -87,7 +89,7 @@ public final class AliasWorkload {
     void createAccountsAndStart() {
         recorder.executeAll(
                 client.chooseNode(),
-                Stream.concat(payers.stream(), payees.stream())
+                Stream.concat(otherParties.stream(), targets.stream())
                         .map(account ->
                                 new CreateAccount(account, LivenessProbe.CURRENCY, null, OPENING_BALANCE, Limits.NONE))
                         .toList(),
@@ -120,7 +122,7 @@ public final class AliasWorkload {
 
     private FencedWrite createChange(Alias alias, boolean mayDelete) {
         long previousAccount = alias.account;
-        alias.account = mayDelete && previousAccount != 0 ? 0 : Randoms.chooseElement(random, payees);
+        alias.account = mayDelete && previousAccount != 0 ? 0 : Randoms.chooseElement(random, targets);
         int operatorId = Principal.OPERATOR.participantId();
         Request.Fenceable write = previousAccount == 0
                 ? new CreateAlias(alias.hash, alias.account, operatorId)
@@ -158,7 +160,7 @@ public final class AliasWorkload {
 
     private void submitWithOldAttestation(Alias alias, boolean newest) {
         if (!alias.attestations.isEmpty()) {
-            submitRequest(attestPayee(
+            submitRequest(attestAlias(
                     createPayment(alias),
                     newest
                             ? alias.attestations.getLast()
@@ -166,12 +168,25 @@ public final class AliasWorkload {
         }
     }
 
-    private static CreateTransfer attestPayee(CreateTransfer payment, Response.AliasAttestation attestation) {
-        return payment.withResolvedAliases(new ResolvedAliases(Response.AliasAttestation.NONE, attestation));
+    private static CreateTransfer attestAlias(CreateTransfer payment, Response.AliasAttestation attestation) {
+        return payment.withResolvedAliases(
+                payment.account() == 0
+                        ? new ResolvedAliases(attestation, Response.AliasAttestation.NONE)
+                        : new ResolvedAliases(Response.AliasAttestation.NONE, attestation));
     }
 
     private CreateTransfer createPayment(Alias alias) {
-        return createPayment(alias, Randoms.chooseElement(random, payers));
+        long otherParty = Randoms.chooseElement(random, otherParties);
+        if (random.nextInt(3) != 0) {
+            return createPayment(alias, otherParty);
+        }
+        payments.add(new CreateTransfer(0, createKey(), otherParty, 1, TIMEOUT_MILLIS, null, false, true)
+                .withOptions(
+                        null,
+                        TransferAttributes.NONE
+                                .withAliases(new PartyAliases(alias.hash, null))
+                                .withTransactionIdState(TransactionIdState.PRESENT)));
+        return payments.getLast();
     }
 
     private CreateTransfer createPayment(Alias alias, long payer) {
@@ -200,11 +215,13 @@ public final class AliasWorkload {
             List<Operation> attempts = new ArrayList<>();
             alias.attestations.reversed().stream()
                     .limit(MAX_PROBED_ATTESTATION_COUNT)
-                    .forEach(attestation -> payers.forEach(payer -> attempts.add(recorder.submitRequest(
-                            client.chooseNode(), attestPayee(createPayment(alias, payer), attestation)))));
+                    .forEach(attestation -> otherParties.forEach(payer -> attempts.add(recorder.submitRequest(
+                            client.chooseNode(), attestAlias(createPayment(alias, payer), attestation)))));
             List<Response.Transfer> transfers = new ArrayList<>(recorder.executeAll(
                     client.chooseNode(),
-                    payers.stream().map(payer -> createPayment(alias, payer)).toList(),
+                    otherParties.stream()
+                            .map(payer -> createPayment(alias, payer))
+                            .toList(),
                     Response.Transfer.class));
             cluster.getScheduler()
                     .runUntil(
