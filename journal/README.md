@@ -32,6 +32,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [HTTP gateway](gateway.md)
 - [The ISO 20022 codec](iso20022-codec.md)
+- [ISO 20022 routes](iso20022-routes.md)
 - [Event cursors that never skip](event-cursors.md)
 - [One event feed per node](event-feed.md)
 - [Statements by time, and exports](statements-and-exports.md)

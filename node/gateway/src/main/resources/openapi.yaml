@@ -589,6 +589,49 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/MessageLine'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/iso20022:
+    post:
+      operationId: sendIsoMessage
+      tags: [transfers]
+      summary: Send a pacs.008, pacs.002, pacs.028, pacs.004, camt.056 or camt.029
+      description: >-
+        One message of at most 1,000 transactions and 8 MiB, bare or in an envelope, from a participant that has a bic. A repeated
+        message pays nothing twice. The parameters apply to each transaction of a pacs.008.
+      parameters:
+        - {name: wait, in: query, description: With terminal the response has the outcomes., schema: {type: string, enum: [accepted, terminal], default: accepted}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 25000, default: 10000}}
+        - {name: deadline, in: query, description: No payment starts from this time on., schema: {type: string, format: date-time}}
+      requestBody:
+        required: true
+        content: {application/xml: {schema: {type: string}}}
+      responses:
+        '200':
+          description: A pacs.002 with the status of each transaction, in their order.
+          headers:
+            Retry-After: {description: 'Present if a transaction has met a temporary error, so that the message should be sent again.', schema: {type: integer}}
+          content: {application/xml: {schema: {type: string}}}
+        '400':
+          description: A pacs.002 that rejects the whole message, or a problem with a parameter.
+          content:
+            application/xml: {schema: {type: string}}
+            application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/windows/{id}/statement:
+    get:
+      operationId: getWindowStatement
+      tags: [transfers]
+      summary: Read a participant's payments in a closed window as a camt.053
+      description: A window that is not closed gets 409. A failure after the start aborts the response.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - {name: participant, in: query, description: Required with an operator's token., schema: {$ref: '#/components/schemas/ParticipantName'}}
+      responses:
+        '200':
+          description: One statement per currency.
+          content: {application/xml: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/messages/acknowledgements:
     post:
       operationId: acknowledgeMessages

@@ -11,6 +11,7 @@ import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.CapCommand;
 import io.sagaledger.cli.api.CurrencyCommand;
 import io.sagaledger.cli.api.FeeCommand;
+import io.sagaledger.cli.api.IsoCommand;
 import io.sagaledger.cli.api.MessagesCommand;
 import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
@@ -57,6 +58,7 @@ public final class Main {
             TransferGroupCommand.class,
             ParticipantCommand.class,
             MessagesCommand.class,
+            IsoCommand.class,
             PositionsCommand.class,
             AliasCommand.class,
             CapCommand.class,

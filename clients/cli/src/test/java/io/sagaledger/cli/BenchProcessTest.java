@@ -100,6 +100,22 @@ class BenchProcessTest {
     }
 
     @Test
+    void checksEveryMessageOfSchemeInIso20022() throws IOException {
+        Path reportFile = directory.resolve("report.json");
+        String command =
+                "bench --workload scheme --protocol iso20022 --nodes-per-site 1 --shards 5 --accounts 1000 --participants 12"
+                        + " --rate 50 --warmup-s 0 --duration-s 4 --output " + reportFile;
+
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
+
+        JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+        assertThat(report.at("/checks/key_count").asInt())
+                .isEqualTo(report.at("/latency_ms/count").asInt())
+                .isPositive();
+        assertThat(report.at("/other_latency_ms/verdict/count").asInt()).isPositive();
+    }
+
+    @Test
     void javaClientGetsCorrectTransfersEventsAndBalances() throws IOException, InterruptedException {
         String command = "bench-client --accounts 100 --rate 200 --warmup-s 1 --duration-s 1 --cluster "
                 + SharedCluster.getReadyCluster().getDirectory();

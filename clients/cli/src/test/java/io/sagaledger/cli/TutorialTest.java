@@ -12,24 +12,31 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the shell blocks of docs/tutorial.md in one shell, and compares their output with the text blocks that follow them. */
+/** Runs the shell blocks of each tutorial in one shell, and compares their output with the text blocks that follow them. */
 @Timeout(300)
 class TutorialTest {
-    private static final Path TUTORIAL = Path.of("../../docs/tutorial.md");
+    private static final Path DOCS = Path.of("../../docs");
     private static final Pattern BLOCK = Pattern.compile("```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?", Pattern.DOTALL);
     private static final Duration SCRIPT_TIMEOUT = Duration.ofMinutes(4);
 
     @TempDir
     private Path directory;
 
-    @Test
-    void printsWhatTheTutorialShows() throws Exception {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "tutorial.md | {\"currency\":\"USD\",\"sum\":0}",
+                "iso20022-tutorial.md | {\"amount\":100000,\"exposure\":0}"
+            })
+    void printsWhatTheTutorialShows(String fileName, String lastOutput) throws Exception {
         Executables.findExecutable("jq");
-        List<MatchResult> blocks = BLOCK.matcher(replaceSharedResources(Files.readString(TUTORIAL)))
+        List<MatchResult> blocks = BLOCK.matcher(replaceSharedResources(Files.readString(DOCS.resolve(fileName))))
                 .results()
                 .toList();
         var script = new StringBuilder("""
@@ -43,10 +50,9 @@ class TutorialTest {
 
         runScript(script.toString());
 
-        assertThat(blocks).extracting(block -> block.group(2)).contains("""
-                {"currency":"EUR","sum":0}
-                {"currency":"USD","sum":0}
-                """);
+        assertThat(blocks)
+                .extracting(block -> block.group(2))
+                .anyMatch(output -> output != null && output.contains(lastOutput));
         for (int index = 0; index < blocks.size(); index++) {
             if (blocks.get(index).group(2) != null) {
                 assertThat(directory.resolve("output-" + index))

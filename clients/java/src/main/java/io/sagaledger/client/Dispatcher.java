@@ -119,7 +119,24 @@ final class Dispatcher implements AutoCloseable {
             String method, String path, byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
         Operation<T> operation = startOperation(json, kind, reader);
         var request = new NodeConnection.Request(method, path, "application/json", BodyPublishers.ofByteArray(json));
-        scheduleTask(0, () -> sendRequest(request, operation));
+        scheduleTask(0, () -> sendRequest(request, operation, NodeConnection.readJson(operation::readResult)));
+        return operation.getResult();
+    }
+
+    /** Like {@link #submitRequest}, for a request and a response in XML. */
+    <T> CompletableFuture<T> submitXmlRequest(
+            String method, String path, byte[] xml, Operation.Kind kind, XmlResponses.Reader<T> reader) {
+        Operation<T> operation = startOperation(xml, kind, parser -> {
+            throw new IllegalStateException("path=" + path + " has no JSON result");
+        });
+        var request =
+                new NodeConnection.Request(method, path, XmlResponses.CONTENT_TYPE, BodyPublishers.ofByteArray(xml));
+        scheduleTask(
+                0,
+                () -> sendRequest(
+                        request,
+                        operation,
+                        (head, body) -> operation.completeOperation(reader.readResult(head, body))));
         return operation.getResult();
     }
 
@@ -200,9 +217,10 @@ final class Dispatcher implements AutoCloseable {
         }
     }
 
-    private void sendRequest(NodeConnection.Request request, Operation<?> operation) {
+    private void sendRequest(
+            NodeConnection.Request request, Operation<?> operation, NodeConnection.ResponseReader reader) {
         operation.startRetryTimeout();
-        LongConsumer resend = delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation));
+        LongConsumer resend = delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation, reader));
         var superseded = new AtomicBoolean();
         var failover = new Failover(operation.getFailoverCount(), exchange -> {
             if (operation.supersedeAttempt()) {
@@ -212,9 +230,7 @@ final class Dispatcher implements AutoCloseable {
         });
         try {
             if (operation.beginAttempt()) {
-                selectNode()
-                        .sendRequest(
-                                request, operation.allowsConcurrentAttempts() ? failover : null, operation::readResult);
+                selectNode().sendRawRequest(request, operation.allowsConcurrentAttempts() ? failover : null, reader);
             }
         } catch (SagaledgerException failure) {
             if (superseded.get()) {

@@ -55,6 +55,12 @@ final class NodeConnection implements AutoCloseable {
         default void onResponseHead() {}
     }
 
+    /** Reads a response of any status and type. */
+    @FunctionalInterface
+    interface ResponseReader {
+        void readResponse(HttpResponse<?> head, InputStream body) throws IOException;
+    }
+
     private final ClientConfig config;
     private final URI baseUrl;
     private final NodeAddresses addresses;
@@ -97,15 +103,36 @@ final class NodeConnection implements AutoCloseable {
      * @param failover if null, the request gets a new connection, because a pooled one may be dead
      */
     void sendRequest(Request content, @Nullable Failover failover, BodyReader reader) {
-        sendRequest(content, failover, true, reader);
+        exchangeRequest(content, failover, true, readJson(reader));
+    }
+
+    /** Like {@link #sendRequest}, for a response that need not be JSON. */
+    void sendRawRequest(Request content, @Nullable Failover failover, ResponseReader reader) {
+        exchangeRequest(content, failover, true, reader);
     }
 
     /** Like {@link #sendRequest}, for a stream that costs the node nothing while it is idle, and whose failure is detected late. */
     void sendUnmonitoredRequest(Request content, BodyReader reader) {
-        sendRequest(content, null, false, reader);
+        exchangeRequest(content, null, false, readJson(reader));
     }
 
-    private void sendRequest(Request content, @Nullable Failover failover, boolean monitored, BodyReader reader) {
+    static ResponseReader readJson(BodyReader reader) {
+        return (head, body) -> {
+            reader.onResponseHead();
+            if (head.statusCode() != 200) {
+                throw readProblem(head.statusCode(), body);
+            }
+            try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
+                reader.readBody(parser.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE));
+                // Closing a body before its end closes the connection, even if another request has just taken it
+                // from the pool.
+                body.readNBytes(MAX_DISCARDED_BYTES);
+            }
+        };
+    }
+
+    private void exchangeRequest(
+            Request content, @Nullable Failover failover, boolean monitored, ResponseReader reader) {
         NodeAddresses.Target target = addresses.getTarget();
         HttpRequest.Builder request = createRequest(target, content.path())
                 .header("Authorization", "Bearer " + config.token())
@@ -120,17 +147,8 @@ final class NodeConnection implements AutoCloseable {
         try {
             HttpResponse<InputStream> response =
                     exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-            reader.onResponseHead();
             try (InputStream body = exchange.monitorBody(response.body())) {
-                if (response.statusCode() != 200) {
-                    throw readProblem(response.statusCode(), body);
-                }
-                try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
-                    reader.readBody(parser.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE));
-                    // Closing a body before its end closes the connection, even if another request has just taken it
-                    // from the pool.
-                    body.readNBytes(MAX_DISCARDED_BYTES);
-                }
+                reader.readResponse(response, body);
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
             ready = false;
@@ -228,7 +246,7 @@ final class NodeConnection implements AutoCloseable {
         });
     }
 
-    private static SagaledgerException readProblem(int status, InputStream body) throws IOException {
+    static SagaledgerException readProblem(int status, InputStream body) throws IOException {
         SagaledgerException problem = SagaledgerException.fromResponse(status, body.readNBytes(MAX_PROBLEM_BYTES));
         // A proxy can answer 503 after it has forwarded the request, so only a node's own 503 rules out an effect.
         if (status == 503 && !problem.getCode().equals("no_quorum")) {

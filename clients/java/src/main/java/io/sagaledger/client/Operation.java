@@ -144,7 +144,10 @@ final class Operation<T> implements CancellableWork {
 
     /** Binds the parser's next value directly to the result type, and completes the operation with it. */
     void readResult(JsonParser parser) throws IOException {
-        T value = reader.readResult(parser);
+        completeOperation(reader.readResult(parser));
+    }
+
+    void completeOperation(T value) {
         if (finishOperation(Phase.FINISHED)) {
             COMPLETIONS.execute(() -> result.complete(value));
         }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -115,6 +116,29 @@ public final class SagaledgerClient implements AutoCloseable {
     /** Opens the next window unless {@code id} is already closing or closed, and completes once it is closed. */
     public CompletableFuture<Window> closeWindow(int id) {
         return submitWrite(createLine("close_window").put("id", id), Window.class);
+    }
+
+    /** Writes the camt.053 of a closed window to {@code file}, which it replaces. {@code participant} is null for the caller's own. */
+    public CompletableFuture<Path> saveWindowStatement(int id, @Nullable String participant, Path file) {
+        String path = "/v1/windows/" + id + "/statement"
+                + (participant == null ? "" : "?participant=" + URLEncoder.encode(participant, StandardCharsets.UTF_8));
+        return dispatcher.submitXmlRequest(
+                "GET",
+                path,
+                NO_BODY,
+                Operation.Kind.LONG_READ,
+                (head, body) -> XmlResponses.saveDocument(head, body, file));
+    }
+
+    /**
+     * Sends one ISO 20022 message, again while one of its transactions has a temporary error. The result is a pacs.002 with the status of
+     * each transaction, or with the rejection of the whole message.
+     */
+    public CompletableFuture<String> sendIsoMessage(byte[] message, IsoOptions options) {
+        Operation.Kind kind =
+                options.waitsForOutcome() ? Operation.Kind.LONG_IDEMPOTENT_WRITE : Operation.Kind.IDEMPOTENT_WRITE;
+        return dispatcher.submitXmlRequest(
+                "POST", options.createPath(), message.clone(), kind, XmlResponses::readStatusReport);
     }
 
     public CompletableFuture<Account> setAccountStatus(long id, Account.Status status) {

@@ -37,9 +37,9 @@ class OpenApiCoverageTest {
 
     private static final Map<String, ApiOperation> OPERATIONS = OpenApiDocument.getOperationsById();
 
-    /** The transport, the message streams, and the routes of the operator's tools and of monitoring. */
-    private static final Pattern PATHS_WITHOUT_METHOD =
-            Pattern.compile("/v1/batch|/v1/(messages|backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
+    /** The transport, the message streams, the XML routes, which IsoProcessTest covers, and the routes of the operator's tools and of monitoring. */
+    private static final Pattern PATHS_WITHOUT_METHOD = Pattern.compile(
+            "/v1/(batch|iso20022)|.*/statement|/v1/(messages|backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
 
     private static final TimeRange RANGE = new TimeRange(Instant.EPOCH, Instant.EPOCH);
     private static final Alias.Name ALIAS = Alias.Name.ofEmail("name@example.com");

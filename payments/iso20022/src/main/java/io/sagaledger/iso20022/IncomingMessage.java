@@ -1,16 +1,19 @@
 package io.sagaledger.iso20022;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message that has no fault as a whole. The BICs are the sender's claims, and have 11 characters.
  *
+ * @param creationTime only of a message that moves money, which must have one. A time without an offset counts as UTC.
  * @param transactions at least one, in document order; each has the class that belongs to {@code type}, or is an {@link InvalidTransaction}
  */
 public record IncomingMessage(
         MessageType type,
         MessageReference reference,
+        @Nullable Instant creationTime,
         @Nullable String senderBic,
         @Nullable String receiverBic,
         List<Transaction> transactions) {

@@ -4,9 +4,11 @@ import io.sagaledger.iso20022.schema.SimpleTypes;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferView;
+import io.sagaledger.model.api.FieldParsers;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,22 +32,41 @@ public final class LedgerValues {
                 payment.uetr() == null ? null : UUID.fromString(payment.uetr()),
                 null,
                 null,
+                null,
                 notifiesPayer,
                 transfer.details().toByteArray());
     }
 
-    /**
-     * Returns the identifiers of the payment {@code id}, as the participant in {@code role} knows them. The payee's participant got the payment in a
-     * message whose id is {@code id}.
-     */
+    /** Returns the identifiers of the payment {@code id}, or of its original if it is a return, as the participant in its {@code role} knows them. */
     public static PaymentReference toReference(
+            TransferId id, SagaDetails details, ApprovalRole role, @Nullable String payerBic) {
+        IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
+        if (details.attributes().isUnclaimed() && role == ApprovalRole.PAYEE) {
+            // The sender's identifiers may be those of another payment, which the receiver would then reverse.
+            return toReference(id, null, null, IsoData.EMPTY, role, payerBic);
+        }
+        if (details.refundOf() == null) {
+            return toReference(
+                    id,
+                    details.attributes().hasTransactionId() ? details.key().toString() : null,
+                    details.reference(),
+                    iso,
+                    role,
+                    payerBic);
+        }
+        ApprovalRole originalRole = role == ApprovalRole.PAYER ? ApprovalRole.PAYEE : ApprovalRole.PAYER;
+        return toReference(
+                details.refundOf(), iso.originalTransactionId(), iso.originalReference(), iso, originalRole, payerBic);
+    }
+
+    /** The payee's participant got the payment in a message whose id is {@code id}. */
+    private static PaymentReference toReference(
             TransferId id,
             @Nullable String transactionId,
             @Nullable String reference,
-            @Nullable IsoData iso,
+            IsoData data,
             ApprovalRole role,
             @Nullable String payerBic) {
-        IsoData data = Objects.requireNonNullElse(iso, IsoData.EMPTY);
         String idText = id.toApiString();
         String uetr = data.uetr() == null ? null : data.uetr().toString();
         String txId = null;
@@ -72,6 +93,11 @@ public final class LedgerValues {
                 uetr,
                 idText,
                 payerBic);
+    }
+
+    /** Returns the {@code reason_code} for {@code reason}, or null if there is none or the ledger cannot store it. */
+    public static @Nullable String toReasonCode(@Nullable StatusReason reason) {
+        return reason != null && FieldParsers.isReasonCode(reason.code()) ? reason.code() : null;
     }
 
     /** Returns the reason of a compensated transfer, with the code of the bank that declined it, if there is one. */

@@ -15,15 +15,22 @@ public enum MessageType {
     public static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:";
 
     private final int version;
+    private final String name;
     private final String definition;
     private final String namespace;
     private final String bodyName;
 
     MessageType(String name, int version, String bodyName) {
         this.version = version;
+        this.name = name;
         this.definition = String.format(Locale.ROOT, "%s.001.%02d", name, version);
         this.namespace = NAMESPACE_PREFIX + definition;
         this.bodyName = bodyName;
+    }
+
+    /** Returns the name without a version, such as {@code pacs.008}. */
+    public String getName() {
+        return name;
     }
 
     /** Returns the version that is written. */

@@ -49,6 +49,10 @@ public final class PaymentDetails {
         return new PaymentDetails(writer.toByteArray());
     }
 
+    public int getSizeBytes() {
+        return bytes.length;
+    }
+
     public byte[] toByteArray() {
         return bytes.clone();
     }

@@ -23,6 +23,10 @@ public record PaymentReference(
         return txId != null ? txId : uetr;
     }
 
+    public PaymentReference withMessage(MessageReference value) {
+        return new PaymentReference(value, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic);
+    }
+
     public PaymentReference withClearingReference(String value) {
         return new PaymentReference(message, instructionId, endToEndId, txId, uetr, value, debtorAgentBic);
     }

@@ -2,7 +2,10 @@ package io.sagaledger.iso20022;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the platform's reasons and errors to ISO 20022's external code sets. The switches have no default, so a new constant needs a code. */
 public final class ReasonCodes {
@@ -65,12 +68,44 @@ public final class ReasonCodes {
      * Returns the report for a request that got {@code error}. A temporary error gives {@code PENDING}: this attempt or an earlier one may have
      * settled, and a bank that reads {@code RJCT} releases the payer's funds.
      */
-    public static StatusReport toStatusReport(PaymentReference payment, ErrorCode error) {
+    public static StatusReport toStatusReport(PaymentReference payment, Response.Problem problem) {
+        StatusReport report = toStatusReport(payment, problem.code());
+        String fieldCode = report.status() == PaymentStatus.REJECTED && problem.field() != null
+                ? findFieldCode(problem.field())
+                : null;
+        String code = fieldCode != null
+                ? fieldCode
+                : Objects.requireNonNull(report.reason()).code();
+        return new StatusReport(
+                payment,
+                report.status(),
+                new StatusReason(code, problem.code().getApiName() + ": " + problem.detail()));
+    }
+
+    private static @Nullable String findFieldCode(String field) {
+        return switch (field) {
+            case "payer", "payer_alias", "payer_alias.value" -> INVALID_DEBTOR_ACCOUNT;
+            case "payee", "payee_alias", "payee_alias.value" -> INVALID_CREDITOR_ACCOUNT;
+            case "currency" -> CURRENCY_NOT_ALLOWED;
+            case "amount" -> "AM09";
+            case "CreDtTm" -> "DT01";
+            case "bic" -> INVALID_BIC;
+            default -> null;
+        };
+    }
+
+    static StatusReport toStatusReport(PaymentReference payment, ErrorCode error) {
         return switch (error) {
-            case OUTCOME_UNKNOWN, OVERLOADED, NO_QUORUM, ARCHIVE_UNAVAILABLE, QUOTA_EXCEEDED, CAPACITY_EXCEEDED ->
+            case UNAUTHORIZED,
+                    OUTCOME_UNKNOWN,
+                    OVERLOADED,
+                    NO_QUORUM,
+                    ARCHIVE_UNAVAILABLE,
+                    QUOTA_EXCEEDED,
+                    CAPACITY_EXCEEDED ->
                 new StatusReport(payment, PaymentStatus.PENDING, new StatusReason("ED06", error.getApiName()));
             case INVALID_REQUEST -> createRejection(payment, INVALID_FORMAT, error);
-            case UNAUTHORIZED, FORBIDDEN -> createRejection(payment, "AG01", error);
+            case FORBIDDEN -> createRejection(payment, "AG01", error);
             case ACCOUNT_NOT_FOUND -> createRejection(payment, "AC01", error);
             case ALIAS_NOT_FOUND -> createRejection(payment, "AC02", error);
             case TRANSFER_NOT_FOUND -> createRejection(payment, "AG09", error);

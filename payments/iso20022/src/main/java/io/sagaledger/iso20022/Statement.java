@@ -19,6 +19,9 @@ public record Statement(
         long openingBalance,
         Totals credits,
         Totals debits) {
+    /** ISO 4217's code for no currency. It serves a period without payments, because a camt.053 needs a statement. */
+    public static final String NO_CURRENCY = "XXX";
+
     /** {@code sum} is in minor units. */
     public record Totals(long count, long sum) {
         public static final Totals ZERO = new Totals(0, 0);

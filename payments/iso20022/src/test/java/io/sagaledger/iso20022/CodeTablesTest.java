@@ -23,7 +23,7 @@ class CodeTablesTest {
     @ParameterizedTest
     @EnumSource(ErrorCode.class)
     void neverRejectsPaymentForTemporaryError(ErrorCode error) {
-        boolean isTemporary = Set.of(424, 429, 503, 504).contains(error.getHttpStatus());
+        boolean isTemporary = Set.of(401, 424, 429, 503, 504).contains(error.getHttpStatus());
         StatusReport report = ReasonCodes.toStatusReport(PAYMENT, error);
         assertThat(report.status()).isEqualTo(isTemporary ? PaymentStatus.PENDING : PaymentStatus.REJECTED);
         assertThat(report.reason().code()).matches("[A-Z]{2}\\d\\d");

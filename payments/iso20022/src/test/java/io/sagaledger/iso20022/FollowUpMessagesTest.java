@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.iso20022.write.MessageWriter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,9 @@ class FollowUpMessagesTest {
                 .isEqualTo(new IncomingMessage(
                         type,
                         new MessageReference(HEADER.messageId(), type.getDefinition()),
+                        type == MessageType.PAYMENT_RETURN
+                                ? HEADER.creationTime().truncatedTo(ChronoUnit.SECONDS)
+                                : null,
                         HEADER.senderBic(),
                         HEADER.receiverBic(),
                         List.copyOf(expected)));

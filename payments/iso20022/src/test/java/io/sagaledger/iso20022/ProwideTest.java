@@ -18,7 +18,6 @@ import com.prowidesoftware.swift.model.mx.MxPacs00400110;
 import com.prowidesoftware.swift.model.mx.MxPacs00800108;
 import io.sagaledger.iso20022.write.MessageWriter;
 import io.sagaledger.iso20022.write.StatementWriter;
-import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -112,8 +111,7 @@ class ProwideTest {
 
     @Test
     void writesStatement() {
-        ByteArrayOutputStream stream = new ByteArrayOutputStream();
-        StatementWriter writer = new StatementWriter(stream, HEADER);
+        StatementWriter writer = new StatementWriter(HEADER);
         Instant time = HEADER.creationTime();
         writer.startStatement(new Statement(
                 "W7-EUR",
@@ -131,7 +129,7 @@ class ProwideTest {
                 "W7-JPY", 7, Instant.EPOCH, time, "south", "JPY", 0, Statement.Totals.ZERO, Statement.Totals.ZERO));
         writer.endDocument();
 
-        var statements = parseCompletely(decodeUtf8(stream.toByteArray()), MxCamt05300108::parse)
+        var statements = parseCompletely(decodeUtf8(writer.takeBytes()), MxCamt05300108::parse)
                 .getBkToCstmrStmt()
                 .getStmt();
         assertThat(statements).hasSize(2);

@@ -7,22 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.iso20022.write.StatementWriter;
-import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class StatementWriterTest {
     private static final Statement.Entry ENTRY = new Statement.Entry(PAYMENT, 3, true, false, Instant.EPOCH, null);
-    private final ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    private final StatementWriter writer = new StatementWriter(stream, HEADER);
+    private final StatementWriter writer = new StatementWriter(HEADER);
 
     @Test
     void streamsEntriesBeforeEndOfDocument() {
         writeCredits(new Statement.Totals(1_000, 3_000), 1_000);
-        int streamedBytes = stream.size();
+        String start = decodeUtf8(writer.takeBytes());
         writer.endDocument();
-        assertThat(streamedBytes).isGreaterThan(stream.size() * 9 / 10);
-        assertThat(decodeUtf8(stream.toByteArray())).endsWith("</Ntry></Stmt></BkToCstmrStmt></Document>");
+        assertThat(start.split("<Ntry>", -1)).hasSize(1_001);
+        assertThat(start).endsWith("</Ntry>");
+        assertThat(decodeUtf8(writer.takeBytes())).isEqualTo("</Stmt></BkToCstmrStmt></Document>");
     }
 
     @Test
@@ -31,7 +30,7 @@ class StatementWriterTest {
         assertThatThrownBy(writer::endDocument)
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContaining("count=999");
-        assertThat(decodeUtf8(stream.toByteArray())).doesNotContain("</Document>");
+        assertThat(decodeUtf8(writer.takeBytes())).doesNotContain("</Document>");
     }
 
     private void writeCredits(Statement.Totals declaredCredits, int entryCount) {

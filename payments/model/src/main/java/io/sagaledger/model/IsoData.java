@@ -3,6 +3,7 @@ package io.sagaledger.model;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param messageId with {@code messageVersion}, the pacs.008 that carried the payment; null if it arrived as JSON
  * @param originalTransactionId only in a refund or a recall, like {@code originalReference}
+ * @param returnKey identifies the pacs.004 that caused the refund or accepted the recall
  * @param notifiesPayer whether the payer's participant gets a notice of any outcome
  * @param paymentDetails the encoded parties and remittance, which only the payee's participant needs. A terminal transfer has none.
  */
@@ -22,9 +24,10 @@ public record IsoData(
         @Nullable UUID uetr,
         @Nullable String originalTransactionId,
         @Nullable String originalReference,
+        @Nullable String returnKey,
         boolean notifiesPayer,
         byte[] paymentDetails) {
-    public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, false, new byte[0]);
+    public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, null, false, new byte[0]);
 
     private static final int TYPICAL_IDENTIFIER_BYTES = 64;
 
@@ -36,8 +39,41 @@ public record IsoData(
                 uetr,
                 originalTransactionId,
                 originalReference,
+                returnKey,
                 notifiesPayer,
                 EMPTY.paymentDetails);
+    }
+
+    /** Returns the data of a refund or a recall of {@code original}, or null if no bank has an identifier of its own for that. */
+    public static @Nullable IsoData ofReturn(TransferView original, @Nullable String returnKey) {
+        IsoData data = original.attributes().iso();
+        if (data == null && original.getTransactionId() == null) {
+            return returnKey == null ? null : EMPTY.withReturnKey(returnKey);
+        }
+        IsoData ids = Objects.requireNonNullElse(data, EMPTY);
+        return new IsoData(
+                ids.messageId,
+                ids.messageVersion,
+                ids.instructionId,
+                ids.uetr,
+                original.getTransactionId(),
+                original.reference(),
+                returnKey,
+                false,
+                EMPTY.paymentDetails);
+    }
+
+    public IsoData withReturnKey(String key) {
+        return new IsoData(
+                messageId,
+                messageVersion,
+                instructionId,
+                uetr,
+                originalTransactionId,
+                originalReference,
+                key,
+                notifiesPayer,
+                paymentDetails);
     }
 
     public int estimateEncodedBytes() {
@@ -54,6 +90,7 @@ public record IsoData(
         });
         writer.writeNullableString(originalTransactionId);
         writer.writeNullableString(originalReference);
+        writer.writeNullableString(returnKey);
         writer.writeBoolean(notifiesPayer);
         writer.writeBytes(paymentDetails);
     }
@@ -64,6 +101,7 @@ public record IsoData(
                 reader.readVarInt(),
                 reader.readNullableString(),
                 reader.readNullable(source -> new UUID(source.readLong(), source.readLong())),
+                reader.readNullableString(),
                 reader.readNullableString(),
                 reader.readNullableString(),
                 reader.readBoolean(),

@@ -119,6 +119,10 @@ public record TransferAttributes(
                         newIso);
     }
 
+    public @Nullable String getReturnKey() {
+        return iso == null ? null : iso.returnKey();
+    }
+
     /** Reads only the start of an encoding. */
     static boolean hasIso(ByteReader reader) {
         return (reader.readVarInt() & ISO_FLAG) != 0;

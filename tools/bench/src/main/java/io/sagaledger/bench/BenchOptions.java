@@ -83,7 +83,7 @@ final class BenchOptions {
             "--payer-skew",
             "--generator");
     private static final List<String> OPTIONS_WITHOUT_SCHEME =
-            List.of("--protocol", "--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
+            List.of("--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
     private static final List<String> LOCAL_CLUSTER_OPTIONS =
             List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
@@ -178,7 +178,8 @@ final class BenchOptions {
     @Option(
             names = "--protocol",
             paramLabel = "NAME",
-            description = "batch, or http2 or http1 for one request per operation (default: ${DEFAULT-VALUE}).")
+            description =
+                    "batch; http2 or http1 for one request per operation; iso20022 for scheme (default: ${DEFAULT-VALUE}).")
     Protocol protocol = Protocol.BATCH;
 
     @Option(
@@ -391,7 +392,8 @@ final class BenchOptions {
                     approvalAddress,
                     faults,
                     caps,
-                    aliases);
+                    protocol == Protocol.ISO20022 ? AliasUsage.BOTH : aliases,
+                    protocol == Protocol.ISO20022);
             return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
         }
         Flood flood = workload == Workload.NOISY_NEIGHBOR
@@ -413,7 +415,11 @@ final class BenchOptions {
 
     private BankPopulation createPopulation(AccountRange accounts) {
         return new BankPopulation(
-                getParticipantCount(), pullFraction, getMaxRate(Workload.SCHEME), accounts, getGroup());
+                getParticipantCount(),
+                protocol == Protocol.ISO20022 ? 1 : pullFraction,
+                getMaxRate(Workload.SCHEME),
+                accounts,
+                getGroup());
     }
 
     /** The generators of one run derive its id from their common start time. */
@@ -464,6 +470,15 @@ final class BenchOptions {
         }
         if (workload != Workload.NOISY_NEIGHBOR && (parsed.hasMatchedOption("--flood") || floodRate != null)) {
             throw new IllegalArgumentException("--flood and --flood-rate require --workload noisy-neighbor");
+        }
+        if (parsed.hasMatchedOption("--protocol") && (protocol == Protocol.ISO20022) != (workload == Workload.SCHEME)) {
+            throw new IllegalArgumentException("--protocol %s %s --workload scheme"
+                    .formatted(protocol, workload == Workload.SCHEME ? "cannot be combined with" : "requires"));
+        }
+        if (protocol == Protocol.ISO20022
+                && (parsed.hasMatchedOption("--pull-fraction") || parsed.hasMatchedOption("--aliases"))) {
+            throw new IllegalArgumentException(
+                    "--pull-fraction and --aliases cannot be combined with --protocol iso20022, with which every bank pulls and pays by IBAN");
         }
         if (workload == Workload.SCHEME) {
             OPTIONS_WITHOUT_SCHEME.stream()

@@ -14,11 +14,13 @@ final class BodyAggregator implements ExchangeListener {
     private final LoopContext context;
     private final Exchange exchange;
     private final Credential credential;
+    private final int maxBodyBytes;
     private final Consumer<byte[]> onBody;
     private byte[] body = EMPTY_BODY;
     private int bodyLength;
 
-    private BodyAggregator(LoopContext context, ApiRequest request, Consumer<byte[]> onBody) {
+    private BodyAggregator(LoopContext context, ApiRequest request, int maxBodyBytes, Consumer<byte[]> onBody) {
+        this.maxBodyBytes = maxBodyBytes;
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
@@ -27,12 +29,15 @@ final class BodyAggregator implements ExchangeListener {
 
     /** Passes the complete body to {@code onBody}; an exception from it becomes the response. */
     static void readBody(LoopContext context, ApiRequest request, Consumer<byte[]> onBody) {
+        readBody(context, request, context.gateway().config().limits().maxBodyBytes(), onBody);
+    }
+
+    static void readBody(LoopContext context, ApiRequest request, int maxBodyBytes, Consumer<byte[]> onBody) {
         Exchange exchange = request.exchange();
-        int maxBodyBytes = context.gateway().config().limits().maxBodyBytes();
         if (exchange.getHead().contentLength() > maxBodyBytes) {
             throw createSizeViolation(maxBodyBytes);
         }
-        exchange.setListener(new BodyAggregator(context, request, onBody));
+        exchange.setListener(new BodyAggregator(context, request, maxBodyBytes, onBody));
     }
 
     private static ApiException createSizeViolation(int maxBodyBytes) {
@@ -41,7 +46,6 @@ final class BodyAggregator implements ExchangeListener {
 
     @Override
     public void onContent(ByteBuf content) {
-        int maxBodyBytes = context.gateway().config().limits().maxBodyBytes();
         int contentLength = content.readableBytes();
         if (contentLength > maxBodyBytes - bodyLength) {
             context.responder().sendResult(exchange, createSizeViolation(maxBodyBytes));

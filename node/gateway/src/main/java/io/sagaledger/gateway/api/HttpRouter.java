@@ -66,6 +66,12 @@ public final class HttpRouter implements RequestHandler {
                 "/v1/messages/acknowledgements",
                 Access.AUTHENTICATED,
                 request -> MessageAcknowledgements.serveRequest(context, request)));
+        routes.add(Route.of("POST", "/v1/iso20022", Access.AUTHENTICATED, new IsoEndpoint(context)::serveRequest));
+        routes.add(Route.of(
+                "GET",
+                "/v1/windows/{id}/statement",
+                Access.AUTHENTICATED,
+                request -> StatementStream.openStream(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
         routeTable = new RouteTable(routes);
     }

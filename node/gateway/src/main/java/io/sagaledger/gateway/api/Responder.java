@@ -69,6 +69,11 @@ final class Responder {
                 Unpooled.wrappedBuffer(body));
     }
 
+    void sendDocument(Exchange exchange, ResponseHead head, byte[] document) {
+        metrics.recordResults(head.status(), 1);
+        exchange.sendResponse(head, Unpooled.wrappedBuffer(document));
+    }
+
     void sendReply(Exchange exchange, HttpReply reply) {
         switch (reply) {
             case HttpReply.Content content -> sendContent(exchange, content);

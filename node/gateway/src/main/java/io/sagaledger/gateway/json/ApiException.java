@@ -5,6 +5,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A refusal that becomes a problem+json body. It has no stack trace, because overload makes it frequent. */
@@ -57,6 +58,15 @@ public final class ApiException extends RuntimeException implements Result {
     ApiException toElementViolation(Field array, int index) {
         String prefix = array.getName() + "[" + index + "].";
         return field == null ? this : new ApiException(status, code, prefix + getMessage(), prefix + field);
+    }
+
+    /** A refusal without an {@link ErrorCode}, such as an internal error, becomes {@code outcome_unknown}. */
+    public Response.Problem toProblem() {
+        ErrorCode errorCode = Arrays.stream(ErrorCode.values())
+                .filter(candidate -> candidate.getApiName().equals(code))
+                .findFirst()
+                .orElse(ErrorCode.OUTCOME_UNKNOWN);
+        return new Response.Problem(errorCode, String.valueOf(getMessage()), field, false);
     }
 
     @Override

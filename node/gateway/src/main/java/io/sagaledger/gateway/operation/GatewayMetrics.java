@@ -36,6 +36,7 @@ public final class GatewayMetrics {
     private final LongAdder[] resultCounts = createCounters(STATUS_LIMIT);
     private final LongAdder[] bucketCounts = createCounters(BUCKET_BOUNDS_MILLIS.length + 1);
     private final LongAdder durationSumMicros = new LongAdder();
+    private final IsoMetrics isoMetrics = new IsoMetrics();
     private final IntSupplier connectionCount;
     private final IntSupplier outstandingCount;
     private final MemoryBudget memoryBudget;
@@ -44,6 +45,10 @@ public final class GatewayMetrics {
         this.connectionCount = connectionCount;
         this.outstandingCount = outstandingCount;
         this.memoryBudget = memoryBudget;
+    }
+
+    public IsoMetrics getIsoMetrics() {
+        return isoMetrics;
     }
 
     public void recordResults(int status, int count) {
@@ -91,6 +96,8 @@ public final class GatewayMetrics {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
                 .metricSnapshot(collectResults())
                 .metricSnapshot(collectDurations())
+                .metricSnapshot(isoMetrics.collectTransactions())
+                .metricSnapshot(isoMetrics.collectInvalidMessages())
                 .metricSnapshot(collectGauge(
                         "outstanding_operations", "Operations that await a result.", outstandingCount.getAsInt()))
                 .metricSnapshot(collectGauge("connections", "Open client connections.", connectionCount.getAsInt()))

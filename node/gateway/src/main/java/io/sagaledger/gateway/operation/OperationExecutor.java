@@ -14,6 +14,7 @@ import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
+import io.sagaledger.gateway.json.TransferResult;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -152,6 +153,13 @@ public final class OperationExecutor {
         }
     }
 
+    /** Like {@link #executeOperation}, for an operation of a participant that has no route. {@code task} ends the call, and does not throw. */
+    public void executeCall(OperationSource source, boolean canWait, long index, Consumer<RouteCall> task) {
+        var start = new OperationStart(source, canWait, index, 0, clock.getNanos());
+        source.getQueue().acquireOperation(start.startNanos(), canWait);
+        task.accept(new Execution(start));
+    }
+
     /** Submits {@code request}, whose body is in {@link #requestRow}. */
     private void submitRow(OperationStart start, RowOperation request) {
         requestRow.setEnvelope(start.source().getPrincipal(), request, request.getShard(sharding));
@@ -190,8 +198,7 @@ public final class OperationExecutor {
                 recordDuration(start, transfer);
             }
             if (participantNames.containsParties(transfer)) {
-                start.finishOperation(
-                        (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, viewer, includeSteps));
+                start.finishOperation(new TransferResult(transfer, viewer));
             } else {
                 new Execution(start).sendView(transfer.toResponse());
             }
@@ -205,8 +212,7 @@ public final class OperationExecutor {
 
     private Result toResult(View view, Principal viewer) {
         return switch (view) {
-            case Response.Transfer transfer ->
-                (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, viewer, includeSteps);
+            case Response.Transfer transfer -> new TransferResult(transfer, viewer);
             case View.RefundedTransfer(Response.Transfer transfer, long refundedAmount) ->
                 (output, includeSteps) ->
                         LedgerJson.writeTransfer(output, transfer, refundedAmount, viewer, includeSteps);

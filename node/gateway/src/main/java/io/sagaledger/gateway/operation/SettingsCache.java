@@ -1,16 +1,23 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Backend;
+import io.sagaledger.model.Bics;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.GetSettings;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The newest settings that this gateway has seen, whether applied by its node or returned by the control shard. */
 public final class SettingsCache {
     private final Backend backend;
     private final AtomicReference<Settings> newestResponse = new AtomicReference<>(Settings.EMPTY);
+    private volatile BicIndex bicIndex = new BicIndex(Settings.EMPTY.version(), Map.of());
+
+    private record BicIndex(long settingsVersion, Map<String, Settings.Participant> participantsByBic) {}
 
     public SettingsCache(Backend backend) {
         this.backend = backend;
@@ -18,6 +25,24 @@ public final class SettingsCache {
 
     public Settings getNewest() {
         return selectNewer(backend.getSettings(), Objects.requireNonNull(newestResponse.get()));
+    }
+
+    /** Returns the participant that has {@code bic}, of 11 characters, or else the one that has its head office's BIC, or null. */
+    public Settings.@Nullable Participant findParticipantByBic(String bic) {
+        Settings settings = getNewest();
+        BicIndex index = bicIndex;
+        if (index.settingsVersion() != settings.version()) {
+            Map<String, Settings.Participant> participantsByBic = new HashMap<>();
+            for (Settings.Participant participant : settings.participants().values()) {
+                if (participant.delivery().bic() != null) {
+                    participantsByBic.put(participant.delivery().bic(), participant);
+                }
+            }
+            index = new BicIndex(settings.version(), participantsByBic);
+            bicIndex = index;
+        }
+        Settings.Participant participant = index.participantsByBic().get(bic);
+        return participant != null ? participant : index.participantsByBic().get(Bics.toHeadOffice(bic));
     }
 
     public OperatorTokens getOperatorTokens() {

@@ -14,6 +14,8 @@ import io.sagaledger.iso20022.PaymentReference;
 import io.sagaledger.iso20022.PaymentReturn;
 import io.sagaledger.iso20022.PaymentStatus;
 import io.sagaledger.iso20022.ReasonCodes;
+import io.sagaledger.iso20022.RecallRequest;
+import io.sagaledger.iso20022.RecallResolution;
 import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.iso20022.write.MessageWriter;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the ISO 20022 message of a line. Each has one transaction, and the same {@code MsgId} whenever it is repeated. */
 final class LineDocuments {
+    private static final StatusReason ACCEPTED_RECALL = new StatusReason("FOCR", null);
+
     private final ApprovalTask task;
     private final ApprovalTask.Description description;
     private final SagaDetails details;
@@ -51,15 +55,57 @@ final class LineDocuments {
             return null;
         }
         String currency = CurrencyCodes.toCode(description.currencyNumber());
-        boolean asksPayer = !task.isNotice() && task.role() == ApprovalRole.PAYER;
-        if (asksPayer || CurrencyExponents.getExponent(currency) == CurrencyExponents.UNDEFINED) {
-            return null;
-        }
-        var documents = new LineDocuments(task, description, settings, currency);
-        if (task.isNotice()) {
-            return documents.writeOutcome();
-        }
-        return description.details().refundOf() == null ? documents.writeCreditTransfer() : documents.writeReturn();
+        return CurrencyExponents.getExponent(currency) == CurrencyExponents.UNDEFINED
+                ? null
+                : new LineDocuments(task, description, settings, currency).writeMessage();
+    }
+
+    /** The payer of a recall is the bank that decides it. */
+    private byte @Nullable [] writeMessage() {
+        boolean isForPayer = task.role() == ApprovalRole.PAYER;
+        return switch (task.type()) {
+            case REQUEST -> {
+                if (isForPayer) {
+                    yield null;
+                }
+                yield details.refundOf() == null ? writeCreditTransfer() : writeReturn("", createSenderReason());
+            }
+            case CREDIT_NOTICE, CANCEL_NOTICE -> writeOutcome();
+            case RECALL_REQUESTED ->
+                isForPayer || task.payerParticipantId() == task.payeeParticipantId() ? writeRecallRequest() : null;
+            case RECALL_COMPLETED -> isForPayer ? writeOutcome() : writeReturn(getOutcomePrefix(), ACCEPTED_RECALL);
+            case RECALL_COMPENSATED -> writeRecallRejection();
+        };
+    }
+
+    private byte[] writeRecallRequest() {
+        long originalAmount =
+                Objects.requireNonNull(details.attributes().recalled()).capturedAmount();
+        var request = new RecallRequest(
+                createReference(),
+                task.id().toApiString(),
+                new Amount(originalAmount, amount.currency()),
+                createSenderReason());
+        return MessageWriter.writeRecallRequests(
+                createHeader("", findBic(task.payeeParticipantId())), List.of(request));
+    }
+
+    private byte[] writeRecallRejection() {
+        StatusReason reason = ReasonCodes.toRecallRejectionReason(Objects.requireNonNull(description.reason()));
+        var resolution = new RecallResolution(
+                createReference(),
+                task.id().toApiString(),
+                RecallResolution.Status.REJECTED,
+                new StatusReason(
+                        Objects.requireNonNullElse(details.attributes().decisionReasonCode(), reason.code()),
+                        reason.text()));
+        return MessageWriter.writeRecallResolutions(
+                createHeader(getOutcomePrefix(), findBic(task.payerParticipantId())), List.of(resolution));
+    }
+
+    /** Gives the outcomes for the debtor's and the creditor's bank other message ids than the request. */
+    private String getOutcomePrefix() {
+        return task.role() == ApprovalRole.PAYER ? "D-" : "C-";
     }
 
     private byte[] writeCreditTransfer() {
@@ -77,9 +123,10 @@ final class LineDocuments {
                 createHeader("", findBic(task.payerParticipantId())), List.of(transfer));
     }
 
-    private byte[] writeReturn() {
-        var paymentReturn = new PaymentReturn(createReference(), task.id().toApiString(), amount, createSenderReason());
-        return MessageWriter.writeReturns(createHeader("", findBic(task.payerParticipantId())), List.of(paymentReturn));
+    private byte[] writeReturn(String idPrefix, StatusReason reason) {
+        var paymentReturn = new PaymentReturn(createReference(), task.id().toApiString(), amount, reason);
+        return MessageWriter.writeReturns(
+                createHeader(idPrefix, findBic(task.payerParticipantId())), List.of(paymentReturn));
     }
 
     private byte[] writeOutcome() {
@@ -101,29 +148,12 @@ final class LineDocuments {
                 ? new StatusReport(payment, PaymentStatus.SETTLED, null)
                 : new StatusReport(
                         payment, PaymentStatus.REJECTED, LedgerValues.toStatusReason(reason, details.attributes()));
-        return MessageWriter.writeStatusReports(
-                createHeader(task.role() == ApprovalRole.PAYER ? "D-" : "C-", null), List.of(report));
+        return MessageWriter.writeStatusReports(createHeader(getOutcomePrefix(), null), List.of(report));
     }
 
-    /** Returns the identifiers of the payment, or of the original of a refund. */
     private PaymentReference createReference() {
-        IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
-        if (details.refundOf() == null) {
-            return LedgerValues.toReference(
-                    task.id(),
-                    iso.messageId() == null ? null : details.key().toString(),
-                    details.reference(),
-                    iso,
-                    task.role(),
-                    findBic(task.payerParticipantId()));
-        }
-        return LedgerValues.toReference(
-                details.refundOf(),
-                iso.originalTransactionId(),
-                iso.originalReference(),
-                iso,
-                task.role() == ApprovalRole.PAYER ? ApprovalRole.PAYEE : ApprovalRole.PAYER,
-                findBic(task.payeeParticipantId()));
+        int debtorAgentId = details.refundOf() == null ? task.payerParticipantId() : task.payeeParticipantId();
+        return LedgerValues.toReference(task.id(), details, task.role(), findBic(debtorAgentId));
     }
 
     private StatusReason createSenderReason() {

@@ -122,6 +122,10 @@ public enum SampleGenerator {
     }
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
+        if (path.equals(".returnKey")) {
+            // Release 0.4.0 has no such component in an accept, and the samples keep its bytes.
+            return null;
+        }
         if (path.equals(".announcement") || path.endsWith(".recalled")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return null;

@@ -103,20 +103,28 @@ final class RecallLookup implements KeyScope {
 
     ApplyResult findRecall(Caller caller, FindRecall request) {
         Saga open = findOpenRecall(request.original());
-        if (open != null) {
-            return TransferQueries.showIfVisible(open, caller.principal());
+        String returnKey = request.returnKey();
+        ApplyResult openResult = open == null ? null : TransferQueries.showIfVisible(open, caller.principal());
+        if (openResult != null && returnKey == null) {
+            return openResult;
         }
         long keyHash = hashOriginal(request.original());
         long minTimeMillis =
                 Math.min(request.minTimeMillis() - CreditWindow.TIME_MARGIN_MILLIS, state.getKeyCutoffMillis());
-        return new ApplyResult.Deferred(history -> TransferQueries.showIfVisible(
-                TransferRecords.findNewest(
-                        history,
-                        request.shard(),
-                        keyHash,
-                        minTimeMillis,
-                        ended -> ended.isRecallOf(request.original())),
-                caller.principal()));
+        return new ApplyResult.Deferred(history -> {
+            TransferRecord found = TransferRecords.findNewest(
+                    history,
+                    request.shard(),
+                    keyHash,
+                    minTimeMillis,
+                    ended -> ended.isRecallOf(request.original())
+                            && (returnKey == null
+                                    || returnKey.equals(
+                                            ended.getDetails().attributes().getReturnKey())));
+            return found == null && openResult != null
+                    ? openResult
+                    : TransferQueries.showIfVisible(found, caller.principal());
+        });
     }
 
     /** The result lists the ended recalls of {@code original} whose keys last, on any thread. */

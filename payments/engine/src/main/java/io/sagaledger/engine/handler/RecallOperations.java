@@ -9,6 +9,7 @@ import io.sagaledger.engine.step.CheckRecallStep;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.RecalledPayment;
@@ -18,6 +19,7 @@ import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +98,7 @@ final class RecallOperations {
     }
 
     /** Returns {@code amount} of the waiting {@code recall}, or returns why it stays open. */
-    Response.@Nullable Problem acceptRecall(Principal principal, Saga recall, long amount) {
+    Response.@Nullable Problem acceptRecall(Principal principal, Saga recall, long amount, @Nullable String returnKey) {
         recall.startedByOperator = principal.isOperator();
         if (!state.losses.isEmpty()) {
             if (LostDebits.completeOpenRetry(recall, state, engine) instanceof ApplyResult.Ready(var response)) {
@@ -113,6 +115,11 @@ final class RecallOperations {
                 : CheckRecallStep.findRefusal(recall, engine.getStepContext());
         if (refusal != null) {
             return createRefusal(recall, refusal);
+        }
+        if (returnKey != null) {
+            SagaDetails details = recall.getDetails();
+            IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
+            recall.setDetails(details.withAttributes(details.attributes().withIso(iso.withReturnKey(returnKey))));
         }
         engine.continueSaga(recall, StepResult.Progress.DONE);
         return null;

@@ -69,7 +69,8 @@ final class SagaDecisions {
                 hold -> findOtherCapture(hold, request),
                 saga -> {
                     if (saga.getKind() == TransferKind.RECALL) {
-                        return recalls.acceptRecall(caller.principal(), saga, getAcceptedAmount(saga, request));
+                        return recalls.acceptRecall(
+                                caller.principal(), saga, getAcceptedAmount(saga, request), request.returnKey());
                     }
                     saga.setCapturedAmount(getAcceptedAmount(saga, request));
                     engine.continueSaga(saga, StepResult.Progress.DONE);

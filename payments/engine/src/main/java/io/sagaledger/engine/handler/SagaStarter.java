@@ -58,7 +58,7 @@ final class SagaStarter {
 
     static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
             ErrorCode.OVERLOADED,
-            "The request took over a minute to reach its shard, or the shard has recovered since. The request had no effect.");
+            "The request took over a minute to reach its shard, the shard has recovered since, or its original has changed. The request had no effect.");
 
     private final MachineState state;
     private final HistoryAppender history;
@@ -188,7 +188,7 @@ final class SagaStarter {
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
                             .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
         }
-        if (!state.refunds.isTotalKnown(request)) {
+        if (!state.refunds.isTotalKnown(request) || isReturnOutdated(request)) {
             return new ApplyResult.Ready(OUTDATED_REFUND_TOTAL);
         }
         Response.Problem problem = state.refunds.findTotal(request.original()) == null
@@ -208,6 +208,17 @@ final class SagaStarter {
                 request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
         return runSaga(caller, request, saga);
+    }
+
+    /** A pacs.004 is a refund only if it accepts no recall. Since the gateway has checked that, a repetition of the message may have accepted one. */
+    private boolean isReturnOutdated(CreateRefund request) {
+        if (request.attributes().getReturnKey() == null) {
+            return false;
+        }
+        Saga recall = state.sagas.findOpenRecall(state.refunds.getKey(request.original()));
+        long storedAmount = request.storedTotal().amount();
+        return (recall != null && recall.getState() == TransferState.HELD)
+                || state.refunds.getTotal(request.original(), storedAmount) != storedAmount;
     }
 
     /**

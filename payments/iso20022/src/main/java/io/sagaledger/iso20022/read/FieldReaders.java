@@ -8,6 +8,9 @@ import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.schema.ElementType;
 import io.sagaledger.iso20022.schema.SimpleTypes;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import org.iban4j.BicUtil;
@@ -21,6 +24,8 @@ final class FieldReaders {
     private static final BigDecimal MAX_MINOR_UNITS = BigDecimal.valueOf((1L << 53) - 1);
 
     private static final int SHORT_BIC_LENGTH = 8;
+    private static final int LOCAL_TIME_LENGTH = "2027-01-10T12:00:00".length();
+    private static final int OFFSET_LENGTH = "+01:00".length();
     private static final ElementType.Simple REASON_LINE = SimpleTypes.createText(StatusReason.LINE_LENGTH);
 
     private FieldReaders() {}
@@ -55,6 +60,22 @@ final class FieldReaders {
                     ReasonCodes.AMOUNT_NOT_ALLOWED, "exceeds " + MAX_MINOR_UNITS + " minor units");
         }
         return new Amount(minorUnits.longValueExact(), currency);
+    }
+
+    /** Ignores the fraction of a second. */
+    static Instant readTime(XmlElement element) {
+        String text = element.getValue(SimpleTypes.DATE_TIME);
+        int offsetStart = text.length() - OFFSET_LENGTH;
+        boolean hasOffset = offsetStart >= LOCAL_TIME_LENGTH
+                && (text.charAt(offsetStart) == '+' || text.charAt(offsetStart) == '-');
+        return LocalDateTime.of(
+                        Integer.parseInt(text, 0, 4, 10),
+                        Integer.parseInt(text, 5, 7, 10),
+                        Integer.parseInt(text, 8, 10, 10),
+                        Integer.parseInt(text, 11, 13, 10),
+                        Integer.parseInt(text, 14, 16, 10),
+                        Integer.parseInt(text, 17, LOCAL_TIME_LENGTH, 10))
+                .toInstant(hasOffset ? ZoneOffset.of(text.substring(offsetStart)) : ZoneOffset.UTC);
     }
 
     /** Returns the BIC of {@code agent} with its branch code, or null if the agent is absent or identified otherwise. */

@@ -3,6 +3,7 @@ package io.sagaledger.iso20022.read;
 import io.sagaledger.iso20022.IncomingMessage;
 import io.sagaledger.iso20022.InvalidMessageException;
 import io.sagaledger.iso20022.MessageReference;
+import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.ReasonCodes;
 import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.schema.SimpleTypes;
@@ -12,6 +13,7 @@ import java.util.List;
 /** Reads pacs.008, pacs.002, pacs.028, pacs.004, camt.056 and camt.029. An instance reuses its buffers, so each thread keeps its own. */
 public final class MessageReader {
     public static final int MAX_MESSAGE_BYTES = 8 * 1024 * 1024;
+    public static final int MAX_ELEMENT_COUNT = XmlParser.MAX_ELEMENT_COUNT;
 
     private final XmlParser parser = new XmlParser();
     private final DetailsEncoder detailsEncoder = new DetailsEncoder();
@@ -44,9 +46,12 @@ public final class MessageReader {
                     layout.hasAssignment() ? header.findDescendant("Assgnr", "Agt") : header.findChild("InstgAgt"));
             String receiverBic = FieldReaders.findBic(
                     layout.hasAssignment() ? header.findDescendant("Assgne", "Agt") : header.findChild("InstdAgt"));
+            boolean movesMoney =
+                    layout.type() == MessageType.CREDIT_TRANSFER || layout.type() == MessageType.PAYMENT_RETURN;
             return new IncomingMessage(
                     layout.type(),
                     reference,
+                    movesMoney ? FieldReaders.readTime(header.getChild("CreDtTm")) : null,
                     senderBic != null ? senderBic : envelope.findBic("Fr"),
                     receiverBic != null ? receiverBic : envelope.findBic("To"),
                     readTransactions(

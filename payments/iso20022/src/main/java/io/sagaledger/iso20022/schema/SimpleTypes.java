@@ -27,7 +27,7 @@ public final class SimpleTypes {
     static final Simple YEAR =
             DATE.withDowngrader(text -> text.replaceFirst("^(\\d{4})" + TIME_ZONE + "$", "$1-01-01"));
 
-    static final Simple DATE_TIME =
+    public static final Simple DATE_TIME =
             createDate("a date and time", "T([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(\\.\\d{1,12})?" + TIME_ZONE);
     static final Simple INTEGER = createPattern("an integer of at most 18 digits", "[+-]?\\d{1,18}");
     static final Simple RATE = createDecimal(Kind.TOKEN, 11, 10);

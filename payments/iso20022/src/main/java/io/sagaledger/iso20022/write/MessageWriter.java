@@ -14,7 +14,6 @@ import io.sagaledger.iso20022.RecallResolution;
 import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.iso20022.schema.SimpleTypes;
-import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException} for an identifier that its element cannot hold. Thread-safe.
  */
 public final class MessageWriter {
-    private static final int ESTIMATED_TRANSACTION_BYTES = 768;
+    private static final int ESTIMATED_TRANSACTION_BYTES = 1_024;
 
     private MessageWriter() {}
 
@@ -134,11 +133,10 @@ public final class MessageWriter {
             throw new IllegalArgumentException("transactionCount=%d is not from 1 to %d"
                     .formatted(transactionCount, IncomingMessage.MAX_TRANSACTION_COUNT));
         }
-        ByteArrayOutputStream stream = new ByteArrayOutputStream((transactionCount + 1) * ESTIMATED_TRANSACTION_BYTES);
-        XmlOutput output = new XmlOutput(stream, type);
+        XmlOutput output = new XmlOutput(type, (transactionCount + 1) * ESTIMATED_TRANSACTION_BYTES);
         bodyWriter.accept(output);
         output.endDocument();
-        return stream.toByteArray();
+        return output.takeBytes();
     }
 
     /** {@code settledCount} is 0 for a message that moves no money, whose header has no settlement information. */

@@ -7,15 +7,16 @@ import io.sagaledger.iso20022.OutgoingHeader;
 import io.sagaledger.iso20022.PaymentReference;
 import io.sagaledger.iso20022.Statement;
 import io.sagaledger.iso20022.schema.SimpleTypes;
-import java.io.OutputStream;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a camt.053 in constant memory: for each currency, {@link #startStatement} and its entries, and then {@link #endDocument}. If the
+ * Writes a camt.053 in parts: for each currency, {@link #startStatement} and its entries, and then {@link #endDocument}. If the
  * entries differ from a statement's totals, it throws and leaves the document incomplete, so no parser accepts it.
  */
 public final class StatementWriter {
+    private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
+
     private final XmlOutput output;
     private final OutgoingHeader header;
     private @Nullable Statement statement;
@@ -23,8 +24,8 @@ public final class StatementWriter {
     private Statement.Totals writtenDebits = Statement.Totals.ZERO;
 
     /** The receiver in {@code header} owns the accounts, and the sender services them. */
-    public StatementWriter(OutputStream stream, OutgoingHeader header) {
-        this.output = new XmlOutput(stream, MessageType.STATEMENT);
+    public StatementWriter(OutgoingHeader header) {
+        this.output = new XmlOutput(MessageType.STATEMENT, INITIAL_CAPACITY_BYTES);
         this.header = header;
         output.startElement("GrpHdr");
         output.writeId("MsgId", header.messageId());
@@ -57,14 +58,14 @@ public final class StatementWriter {
     }
 
     public void writeEntry(Statement.Entry entry) {
-        Amount amount = new Amount(entry.minorUnits(), getStatement().currency());
+        String currency = getStatement().currency();
         if (entry.isCredit()) {
             writtenCredits = writtenCredits.addEntry(entry.minorUnits());
         } else {
             writtenDebits = writtenDebits.addEntry(entry.minorUnits());
         }
         output.startElement("Ntry");
-        writeSignedAmount(amount, entry.isCredit());
+        writeSignedAmount(entry.minorUnits(), currency, entry.isCredit());
         output.writeNestedText("Sts", "Cd", "BOOK");
         output.startElement("BookgDt");
         output.writeTime("DtTm", entry.bookingTime());
@@ -75,7 +76,12 @@ public final class StatementWriter {
         output.endElement();
     }
 
-    /** Flushes the stream and leaves it open. The schema requires at least one statement. */
+    /** Returns what was written since the previous call. It ends between two elements. */
+    public byte[] takeBytes() {
+        return output.takeBytes();
+    }
+
+    /** The schema requires at least one statement. */
     public void endDocument() {
         endStatement();
         output.endDocument();
@@ -121,23 +127,29 @@ public final class StatementWriter {
         output.startElement("Tp");
         output.writeNestedText("CdOrPrtry", "Cd", typeCode);
         output.endElement();
-        writeSignedAmount(new Amount(Math.absExact(balance), currency), balance >= 0);
+        writeSignedAmount(Math.absExact(balance), currency, balance >= 0);
         output.startElement("Dt");
         output.writeTime("DtTm", time);
         output.endElement();
         output.endElement();
     }
 
-    private void writeSignedAmount(Amount amount, boolean isCredit) {
-        output.writeAmount("Amt", amount);
+    private void writeSignedAmount(long minorUnits, String currency, boolean isCredit) {
+        output.writeText("Amt", currency, formatAmount(minorUnits, currency));
         output.writeText("CdtDbtInd", isCredit ? "CRDT" : "DBIT");
     }
 
     private void writeTotals(String name, Statement.Totals totals, String currency) {
         output.startElement(name);
         output.writeText("NbOfNtries", Long.toString(totals.count()));
-        output.writeText("Sum", new Amount(totals.sum(), currency).toDecimalString());
+        output.writeText("Sum", formatAmount(totals.sum(), currency));
         output.endElement();
+    }
+
+    private static String formatAmount(long minorUnits, String currency) {
+        return minorUnits == 0 && currency.equals(Statement.NO_CURRENCY)
+                ? "0"
+                : new Amount(minorUnits, currency).toDecimalString();
     }
 
     private void writeTransactionCode(Statement.Entry entry) {

@@ -1,91 +1,74 @@
 package io.sagaledger.iso20022.write;
 
-import com.ctc.wstx.stax.WstxOutputFactory;
 import io.sagaledger.iso20022.AccountId;
 import io.sagaledger.iso20022.Amount;
 import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.schema.ElementType.Simple;
 import io.sagaledger.iso20022.schema.SimpleTypes;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import javax.xml.stream.XMLOutputFactory;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes one {@code Document} in UTF-8. A value that its schema type does not allow causes {@link IllegalArgumentException}, and a failure of
- * the stream {@link UncheckedIOException}.
- */
+/** Writes one {@code Document} in UTF-8. A value that its schema type does not allow causes {@link IllegalArgumentException}. */
 final class XmlOutput {
     static final String NOT_PROVIDED = "NOTPROVIDED";
 
-    private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
-    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
     private static final Pattern ISO_REASON_CODE = Pattern.compile("[A-Z0-9]{4}");
 
-    private final XMLStreamWriter writer;
+    private final XmlBuffer buffer;
+    private final ArrayDeque<String> openNames = new ArrayDeque<>();
 
     /** Starts the document and its body. */
-    XmlOutput(OutputStream stream, MessageType type) {
-        try {
-            writer = FACTORY.createXMLStreamWriter(stream, "UTF-8");
-            writer.writeStartDocument("UTF-8", "1.0");
-            writer.writeStartElement("Document");
-            writer.writeDefaultNamespace(type.getNamespace());
-            writer.writeStartElement(type.getBodyName());
-        } catch (XMLStreamException exception) {
-            throw wrapException(exception);
-        }
+    XmlOutput(MessageType type, int capacityBytes) {
+        buffer = new XmlBuffer(capacityBytes);
+        buffer.appendMarkup("<?xml version='1.0' encoding='UTF-8'?><Document xmlns=\"")
+                .appendMarkup(type.getNamespace())
+                .appendMarkup("\">");
+        openNames.push("Document");
+        startElement(type.getBodyName());
     }
 
     void startElement(String name) {
-        try {
-            writer.writeStartElement(name);
-        } catch (XMLStreamException exception) {
-            throw wrapException(exception);
-        }
+        buffer.appendMarkup('<').appendMarkup(name).appendMarkup('>');
+        openNames.push(name);
     }
 
     void endElement() {
-        try {
-            writer.writeEndElement();
-        } catch (XMLStreamException exception) {
-            throw wrapException(exception);
+        writeEndTag(openNames.pop());
+    }
+
+    private void writeEndTag(String name) {
+        buffer.appendMarkup('<').appendMarkup('/').appendMarkup(name).appendMarkup('>');
+    }
+
+    /** Ends all open elements. */
+    void endDocument() {
+        while (!openNames.isEmpty()) {
+            endElement();
         }
     }
 
-    /** Ends all open elements and flushes the stream, which stays open. */
-    void endDocument() {
-        try {
-            writer.writeEndDocument();
-            writer.close();
-        } catch (XMLStreamException exception) {
-            throw wrapException(exception);
-        }
+    /** Returns what was written since the previous call. */
+    byte[] takeBytes() {
+        return buffer.takeBytes();
     }
 
     void writeText(String name, String text) {
         writeText(name, null, text);
     }
 
+    /** {@code currency} is null, or three letters. */
     void writeText(String name, @Nullable String currency, String text) {
-        try {
-            writer.writeStartElement(name);
-            if (currency != null) {
-                writer.writeAttribute("Ccy", currency);
-            }
-            writer.writeCharacters(replaceInvalidCharacters(text));
-            writer.writeEndElement();
-        } catch (XMLStreamException exception) {
-            throw wrapException(exception);
+        buffer.appendMarkup('<').appendMarkup(name);
+        if (currency != null) {
+            buffer.appendMarkup(" Ccy=\"").appendMarkup(currency).appendMarkup('"');
         }
+        buffer.appendMarkup('>').appendText(text);
+        writeEndTag(name);
     }
 
     void writeNestedText(String parentName, String name, String text) {
@@ -164,31 +147,5 @@ final class XmlOutput {
             start = end;
         }
         endElement();
-    }
-
-    /** XML 1.0 has no representation of most control characters or of unpaired surrogates, which text from JSON may contain. */
-    private static String replaceInvalidCharacters(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (!isXmlCharacter(text.charAt(index))) {
-                int[] codePoints = text.codePoints()
-                        .map(codePoint -> isXmlCharacter(codePoint) ? codePoint : REPLACEMENT_CHARACTER)
-                        .toArray();
-                return new String(codePoints, 0, codePoints.length);
-            }
-        }
-        return text;
-    }
-
-    private static boolean isXmlCharacter(int codePoint) {
-        if (codePoint < ' ') {
-            return codePoint == '\t' || codePoint == '\n' || codePoint == '\r';
-        }
-        return codePoint < Character.MIN_SURROGATE
-                || (codePoint > Character.MAX_SURROGATE && codePoint != 0xFFFE && codePoint != 0xFFFF);
-    }
-
-    private static UncheckedIOException wrapException(XMLStreamException exception) {
-        return new UncheckedIOException(
-                exception.getCause() instanceof IOException cause ? cause : new IOException(exception));
     }
 }

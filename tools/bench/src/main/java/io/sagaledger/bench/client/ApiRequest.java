@@ -129,6 +129,36 @@ public sealed interface ApiRequest {
         }
     }
 
+    /** A transaction of an ISO 20022 message. {@link #writeTo} gives the equivalent in JSON, for the history. */
+    sealed interface IsoTransaction extends ApiRequest {}
+
+    /** A transaction of a pacs.008 that waits for its outcome. The saga's key is the {@code TxId}, and a UUID without hyphens. */
+    record IsoPayment(
+            CreateSaga saga,
+            String endToEndId,
+            String currency,
+            IsoMessages.Party debtor,
+            IsoMessages.Party creditor,
+            String remittance)
+            implements IsoTransaction {
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            saga.writeFields(encoder, true, true).addConstantField("reference", endToEndId);
+        }
+    }
+
+    /** A transaction of a pacs.002. A null {@code declineCode} approves. */
+    record IsoVerdict(
+            String transferId,
+            String endToEndId,
+            String txId,
+            @Nullable String declineCode) implements IsoTransaction {
+        @Override
+        public void writeTo(RequestEncoder encoder) {
+            new SubmitCreditVerdict(transferId, 0, declineCode).writeTo(encoder);
+        }
+    }
+
     /** Accepts or rejects a hold. A {@code capturedAmount} of 0 captures all of it. */
     record DecideHold(String transferId, boolean accept, long capturedAmount) implements ApiRequest {
         @Override

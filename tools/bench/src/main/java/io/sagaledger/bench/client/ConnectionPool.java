@@ -43,7 +43,7 @@ final class ConnectionPool {
         this.listener = listener;
         sslContext = context.cluster()
                 .getSslContext(
-                        config.protocol() == Protocol.HTTP2
+                        config.protocol() == Protocol.HTTP2 || config.protocol() == Protocol.ISO20022
                                 ? ApplicationProtocolNames.HTTP_2
                                 : ApplicationProtocolNames.HTTP_1_1);
         int nodesPerSite = context.cluster().getSites().getFirst().size();
@@ -119,7 +119,7 @@ final class ConnectionPool {
         boolean keepRawBody = context.history() != null;
         Connection connection = switch (config.protocol()) {
             case BATCH -> new BatchConnection(node, config, keepRawBody, listener);
-            case HTTP2 -> new Http2Connection(node, config, keepRawBody, listener);
+            case HTTP2, ISO20022 -> new Http2Connection(node, config, keepRawBody, listener);
             case HTTP1 ->
                 new Http1Connection(node, config, keepRawBody, listener, availableConnections.get(node.index())::add);
         };

@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.util.AsciiString;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
@@ -47,6 +49,10 @@ abstract class ExchangeConnection extends Connection {
 
     /** Delivers the results that {@code content} completes. The refusal of a whole batch is the result of each of its lines. */
     final void readContent(HttpExchange exchange, ByteBuf content, boolean last) throws IOException {
+        if (exchange.isIsoMessage && exchange.status == Result.OK) {
+            readStatusReport(exchange, content, last);
+            return;
+        }
         if (exchange.unreadBytes.length > 0) {
             input.appendBytes(Unpooled.wrappedBuffer(exchange.unreadBytes));
         }
@@ -69,6 +75,20 @@ abstract class ExchangeConnection extends Connection {
             queueResult(result);
         }
         exchange.unreadBytes = input.drainUnreadBytes();
+    }
+
+    private void readStatusReport(HttpExchange exchange, ByteBuf content, boolean last) {
+        byte[] bytes = Arrays.copyOf(exchange.unreadBytes, exchange.unreadBytes.length + content.readableBytes());
+        content.readBytes(bytes, exchange.unreadBytes.length, content.readableBytes());
+        exchange.unreadBytes = bytes;
+        if (last) {
+            int offset = 0;
+            for (Result result : IsoMessages.readStatusReport(new String(bytes, StandardCharsets.UTF_8))) {
+                result.batchIndex = offset < exchange.lineCount ? exchange.firstIndex + offset++ : -1;
+                queueResult(result);
+            }
+            deliverToAll(exchange, new Result());
+        }
     }
 
     /** {@link Result#NO_RESPONSE} reaches only the operations that have no result yet. */

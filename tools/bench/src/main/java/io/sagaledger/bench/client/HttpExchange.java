@@ -9,6 +9,7 @@ final class HttpExchange {
     final int lineCount;
 
     int status = Result.NO_RESPONSE;
+    boolean isIsoMessage;
     byte[] unreadBytes = JsonLineReader.NO_BYTES;
 
     HttpExchange(long firstIndex, int lineCount) {

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class HttpRequestBuilder implements RequestEncoder {
     static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
     static final AsciiString NDJSON = AsciiString.cached("application/x-ndjson");
+    private static final AsciiString XML = AsciiString.cached("application/xml");
 
     private final JsonBuffer body = new JsonBuffer();
     private final BatchLineEncoder lineEncoder = new BatchLineEncoder(body);
     private final StringBuilder path = new StringBuilder();
+    private final IsoMessages isoMessages = new IsoMessages();
     private char parameterSeparator;
     private @Nullable String idempotencyKey;
     private AsciiString contentType = HttpHeaderValues.APPLICATION_JSON;
@@ -24,7 +26,13 @@ final class HttpRequestBuilder implements RequestEncoder {
         path.setLength(0);
         parameterSeparator = '?';
         idempotencyKey = null;
-        if (request.exchange().isBatch()) {
+        ApiRequest first = request.operations().getFirst().getRequest();
+        if (first instanceof ApiRequest.IsoTransaction) {
+            request.exchange().isIsoMessage = true;
+            contentType = XML;
+            path.append(first instanceof ApiRequest.IsoPayment ? "/v1/iso20022?wait=terminal" : "/v1/iso20022");
+            body.appendBytes(isoMessages.writeMessage(request.operations()).getBytes(StandardCharsets.UTF_8));
+        } else if (request.exchange().isBatch()) {
             contentType = NDJSON;
             path.append("/v1/batch");
             for (Operation operation : request.operations()) {
@@ -33,7 +41,7 @@ final class HttpRequestBuilder implements RequestEncoder {
             }
         } else {
             contentType = HttpHeaderValues.APPLICATION_JSON;
-            request.operations().getFirst().getRequest().writeTo(this);
+            first.writeTo(this);
             if (hasBody()) {
                 body.endObject();
             }

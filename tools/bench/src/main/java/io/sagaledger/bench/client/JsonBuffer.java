@@ -128,7 +128,7 @@ public final class JsonBuffer {
         return new String(bytes, 0, length, StandardCharsets.UTF_8);
     }
 
-    private JsonBuffer appendBytes(byte[] source) {
+    JsonBuffer appendBytes(byte[] source) {
         ensureCapacity(source.length);
         System.arraycopy(source, 0, bytes, length, source.length);
         length += source.length;

@@ -9,7 +9,9 @@ public enum Protocol {
     /** One HTTP/2 request per operation. */
     HTTP2,
     /** One HTTP/1.1 request per operation, with as many connections as requests are open. */
-    HTTP1;
+    HTTP1,
+    /** Payments and verdicts of {@code scheme} as ISO 20022 messages, over the HTTP version of each bank. */
+    ISO20022;
 
     @Override
     public String toString() {

@@ -15,6 +15,8 @@ public final class Result {
     public static final int NO_QUORUM = 503;
     public static final int OUTCOME_UNKNOWN = 504;
 
+    private static final long NO_METADATA_HASH = JsonLineReader.hashBytes(new byte[] {'{', '}'}, 0, 2);
+
     public int status = NO_RESPONSE;
     public String code = "";
     public String detail = "";
@@ -30,8 +32,14 @@ public final class Result {
     public String reasonCode = "";
     public String reference = "";
 
+    /** Only set for a transaction of a pacs.002. */
+    public String txId = "";
+
+    /** The ISO 20022 message of a request or a notice. */
+    public String document = "";
+
     /** {@link JsonLineReader#hashBytes} of the metadata's JSON text. */
-    public long metadataHash;
+    public long metadataHash = NO_METADATA_HASH;
 
     /** The type and the epoch are only set for a request or notice to a bank. */
     public MessageType type = MessageType.NONE;

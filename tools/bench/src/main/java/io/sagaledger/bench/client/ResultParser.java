@@ -34,6 +34,7 @@ public final class ResultParser {
         TRANSFER_ID,
         EPOCH,
         STREAM,
+        DOCUMENT,
         ERROR
     }
 
@@ -101,6 +102,7 @@ public final class ResultParser {
                 case TYPE -> result.type = reader.readConstant(MESSAGE_TYPES);
                 case EPOCH -> result.epoch = reader.readLong();
                 case STREAM -> result.streamId = reader.readString();
+                case DOCUMENT -> result.document = reader.readString();
                 case ERROR -> readBody(reader, result);
                 case CODE -> result.code = reader.readString();
                 case DETAIL -> result.detail = reader.readString();

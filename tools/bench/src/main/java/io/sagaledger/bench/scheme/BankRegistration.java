@@ -42,14 +42,16 @@ record BankRegistration(SchemeConfig config, OperatorApi admin) {
     }
 
     /** A stream that has failed counts against {@code max_streams} for a while, so that has a reserve. */
-    private static ObjectNode createPullSettings(Bank bank) {
+    private ObjectNode createPullSettings(Bank bank) {
         int maxStreams = Math.min(
                 MAX_STREAMS, DEFAULT_MAX_STREAMS * bank.roles().receivers().size());
-        return bank.pulls()
+        ObjectNode settings = config.iso20022()
                 ? createSettings()
-                        .put("delivery", "pull")
-                        .put("approves_credits", true)
-                        .put("max_streams", maxStreams)
+                        .put("bic", IsoPayments.formatBic(config, bank))
+                        .put("message_format", "iso20022")
+                : createSettings();
+        return bank.pulls()
+                ? settings.put("delivery", "pull").put("approves_credits", true).put("max_streams", maxStreams)
                 : createSettings();
     }
 
@@ -67,7 +69,10 @@ record BankRegistration(SchemeConfig config, OperatorApi admin) {
         updateBanks(
                 config.population().getOwnBanks(),
                 bank -> bank.pulls()
-                        ? createSettings().put("delivery", "push").put("approves_credits", false)
+                        ? createSettings()
+                                .put("delivery", "push")
+                                .put("message_format", "json")
+                                .put("approves_credits", false)
                         : createSettings().putNull("credit_approval_url"));
     }
 

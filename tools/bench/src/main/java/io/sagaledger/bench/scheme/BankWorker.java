@@ -38,6 +38,7 @@ final class BankWorker {
     private final SplittableRandom random;
     private final Queue<DelayedAnswer> answers = new PriorityQueue<>();
     private final List<BankStream> streams = new ArrayList<>();
+    private final List<Runnable> tasksAfterAnswers = new ArrayList<>();
     private long nextStreamCheckNanos = System.nanoTime();
 
     /** Null until the load starts. */
@@ -88,6 +89,11 @@ final class BankWorker {
         answers.add(new DelayedAnswer(dueNanos, bank, sender));
     }
 
+    /** Runs {@code task} after the answers that are due in this tick. */
+    void runAfterAnswers(Runnable task) {
+        tasksAfterAnswers.add(task);
+    }
+
     /** Returns a stream that is paused while the bank is silent. May be called from any thread. */
     LineStream openStream(Bank bank, Affinity affinity, LineStream.Listener listener) {
         LineStream stream = loadWorker.createStream(context.getToken(bank), affinity, listener);
@@ -115,6 +121,8 @@ final class BankWorker {
                 scheduleAnswer(answer.bank(), sendNanos, answer.sender());
             }
         }
+        tasksAfterAnswers.forEach(Runnable::run);
+        tasksAfterAnswers.clear();
         if (nowNanos - nextStreamCheckNanos >= 0) {
             nextStreamCheckNanos = nowNanos + STREAM_CHECK_INTERVAL_NANOS;
             for (BankStream bankStream : streams) {

@@ -104,6 +104,24 @@ final class LineChecker {
         return reference;
     }
 
+    /** Like {@link #checkAnswer} for a transaction of a pacs.002, which has no amounts. The payment's events have those. */
+    @Nullable
+    PaymentReference checkStatusReport(Result report, long nowNanos) {
+        PaymentReference reference = PaymentReference.parseReference(report.reference);
+        boolean completed = report.state == SagaState.COMPLETED;
+        String expected = null;
+        if (reference == null || !report.state.isTerminal()) {
+            expected = "the request's EndToEndId, and ACSC or RJCT";
+        } else if (completed || isDeclinedByBank(report)) {
+            expected = findVerdictMismatch(reference, completed, nowNanos);
+        }
+        if (expected != null) {
+            violationLog.addViolation("pacs.002: expected %s, got %s".formatted(expected, report));
+            return null;
+        }
+        return reference;
+    }
+
     /** Checks a request or a notice. Returns null after a violation, and for a line that an earlier run has left. */
     @Nullable
     PaymentReference checkMessage(Bank bank, Result message, long nowNanos) {

@@ -14,6 +14,7 @@ import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one of a bank's {@code /v1/messages} streams, acknowledges its lines, and sends each verdict at the stream's site when it is due. */
 final class MessageStream implements LineStream.Listener {
@@ -22,10 +23,16 @@ final class MessageStream implements LineStream.Listener {
     private final Bank bank;
     private final BankWorker worker;
     private final FailoverClient client;
+    private final @Nullable IsoBank isoBank;
     private String streamId = "";
     private long sequence;
 
     MessageStream(Bank bank, BankWorker worker, FailoverClient client) {
+        this(bank, worker, client, null);
+    }
+
+    MessageStream(Bank bank, BankWorker worker, FailoverClient client, @Nullable IsoBank isoBank) {
+        this.isoBank = isoBank;
         this.bank = bank;
         this.worker = worker;
         this.client = client;
@@ -72,9 +79,15 @@ final class MessageStream implements LineStream.Listener {
                     .records()
                     .putFirstDecision(reference, nowNanos, reference.computePullDelayNanos())
                     .dueNanos();
+            if (isoBank != null) {
+                isoBank.scheduleVerdict(message, reference, Math.max(dueNanos, nowNanos));
+                return;
+            }
             var request = new SubmitCreditVerdict(
                     message.transferId, message.epoch, reference.isDeclined() ? PaymentReference.DECLINE_CODE : null);
             worker.scheduleAnswer(bank, Math.max(dueNanos, nowNanos), () -> sendVerdict(request));
+        } else if (reference != null && isoBank != null) {
+            isoBank.checkNotice(message);
         }
     }
 

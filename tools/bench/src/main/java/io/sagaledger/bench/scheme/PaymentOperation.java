@@ -1,16 +1,19 @@
 package io.sagaledger.bench.scheme;
 
 import io.sagaledger.bench.client.ApiRequest.CreatePayment;
+import io.sagaledger.bench.client.ApiRequest.IsoPayment;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.load.MeasuredOperation;
 import io.sagaledger.bench.metrics.LatencyKind;
+import java.util.List;
 
 /** One line of a bank's request. Its latency excludes the delay that the payee's bank drew when it was first asked. */
 final class PaymentOperation extends MeasuredOperation {
     private final PayerSession session;
     private final PaymentReference reference;
     private long answerNanos;
+    private List<PaymentOperation> siblings = List.of();
 
     PaymentOperation(PayerSession session, PaymentPlanner.Payment payment, long scheduledNanos) {
         super(payment.request(), scheduledNanos, LatencyKind.TRANSFER, session.recorder());
@@ -25,11 +28,15 @@ final class PaymentOperation extends MeasuredOperation {
 
     @Override
     protected void onAnswer(Result result, long nowNanos) {
-        if (result.status != Result.OK || !result.reference.equals(((CreatePayment) getRequest()).reference())) {
+        boolean isIso = getRequest() instanceof IsoPayment;
+        if (result.status != Result.OK || !matchesRequest(result)) {
             reportViolation("status=200 and the request's reference", result);
             return;
         }
-        if (session.lines().checkAnswer(result, nowNanos) == null) {
+        if ((isIso
+                        ? session.lines().checkStatusReport(result, nowNanos)
+                        : session.lines().checkAnswer(result, nowNanos))
+                == null) {
             return;
         }
         session.payments().recordAnswer(reference.sequence(), result);
@@ -51,6 +58,18 @@ final class PaymentOperation extends MeasuredOperation {
         }
     }
 
+    private boolean matchesRequest(Result result) {
+        return getRequest() instanceof IsoPayment payment
+                ? result.reference.equals(payment.endToEndId())
+                        && result.txId.equals(payment.saga().key())
+                : result.reference.equals(((CreatePayment) getRequest()).reference());
+    }
+
+    /** One pacs.002 answers all of {@code operations}, so each waits for the slowest of their banks. */
+    static void shareResponse(List<PaymentOperation> operations) {
+        operations.forEach(operation -> operation.siblings = operations);
+    }
+
     /** Returns false while the delay of the payee's bank is unknown. */
     boolean tryRecordLatency() {
         long delayNanos = session.lines().findDelayNanos(reference);
@@ -64,6 +83,11 @@ final class PaymentOperation extends MeasuredOperation {
                     .addViolation("request=%s: expected no outcome within the payee's delay_ns=%d"
                             .formatted(getRequest(), delayNanos));
             return true;
+        }
+        for (PaymentOperation sibling : siblings) {
+            long siblingEndNanos = answerNanos - session.lines().findDelayNanos(sibling.reference);
+            // A repetition can have other payments than the first message.
+            endNanos = siblingEndNanos - getScheduledNanos() < 0 ? endNanos : Math.min(endNanos, siblingEndNanos);
         }
         recordLatency(endNanos);
         if (session.faults().isUnaffected(reference, getFirstSiteIndex())) {

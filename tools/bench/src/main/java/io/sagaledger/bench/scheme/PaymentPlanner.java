@@ -1,5 +1,6 @@
 package io.sagaledger.bench.scheme;
 
+import io.sagaledger.bench.client.ApiRequest;
 import io.sagaledger.bench.client.ApiRequest.CreatePayment;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.jspecify.annotations.Nullable;
 
 /** Computes each payment of one worker from the seed and its sequence alone, so that no request is stored. Not thread-safe. */
 final class PaymentPlanner {
@@ -36,15 +38,17 @@ final class PaymentPlanner {
     private static final int END_TO_END_ID_OFFSET = METADATA_TEMPLATE.indexOf('#');
     private static final int REMITTANCE_OFFSET = METADATA_TEMPLATE.indexOf('*');
     private static final byte[] ID_ALPHABET = "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] REMITTANCE_TEXT = generateRemittanceText();
+    private static final byte[] NO_METADATA = "{}".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] REMITTANCE_TEXT = generateRemittanceText();
 
     /** The payments that one HTTP request carries. */
     record Request(long firstSequence, int paymentCount, Bank payerBank) {}
 
-    record Payment(PaymentReference reference, CreatePayment request) {}
+    record Payment(PaymentReference reference, ApiRequest request) {}
 
     private final SchemeConfig config;
     private final int workerIndex;
+    private final @Nullable IsoPayments isoPayments;
     private final long streamIndex;
     private final CounterRandom random = new CounterRandom();
     private final DiscreteSampler payerBankSampler;
@@ -53,6 +57,7 @@ final class PaymentPlanner {
     PaymentPlanner(SchemeConfig config, int workerIndex) {
         this.config = config;
         this.workerIndex = workerIndex;
+        isoPayments = config.iso20022() ? new IsoPayments(config) : null;
         streamIndex = 3
                 * ((long) workerIndex * GeneratorGroup.MAX_COUNT
                         + config.group().index());
@@ -60,6 +65,10 @@ final class PaymentPlanner {
         payeeBankSampler = AliasMethodDiscreteSampler.of(
                 random,
                 config.population().getBanks().stream().mapToDouble(Bank::share).toArray());
+    }
+
+    boolean plansIsoMessages() {
+        return isoPayments != null;
     }
 
     /** Returns the request that has the payment with this sequence. */
@@ -84,7 +93,7 @@ final class PaymentPlanner {
     Payment planPayment(Bank payerBank, long sequence) {
         Bank payeeBank = selectPayeeBank(sequence);
         CreateSaga saga = planSaga(payerBank, payeeBank);
-        byte[] metadata = generateMetadata();
+        byte[] metadata = isoPayments == null ? generateMetadata() : NO_METADATA;
         PaymentReference reference = new PaymentReference(
                         config.group().index(),
                         workerIndex,
@@ -94,6 +103,9 @@ final class PaymentPlanner {
                         (int) config.group().runId(),
                         0)
                 .withChecksumOf(saga, JsonLineReader.hashBytes(metadata, 0, metadata.length));
+        if (isoPayments != null) {
+            return new Payment(reference, isoPayments.createPayment(saga, reference));
+        }
         return new Payment(
                 reference,
                 new CreatePayment(
@@ -116,7 +128,8 @@ final class PaymentPlanner {
     }
 
     private CreateSaga planSaga(Bank payerBank, Bank payeeBank) {
-        String key = random.nextKey(config.group().runId());
+        String uuid = random.nextKey(config.group().runId());
+        String key = config.iso20022() ? uuid.replace("-", "") : uuid;
         // Zipf with exponent 1, in its continuous form, which needs no sampler per bank.
         long payee = payeeBank.accounts().firstId()
                 + (long) Math.pow(payeeBank.accounts().count() + 1.0, random.nextDouble())

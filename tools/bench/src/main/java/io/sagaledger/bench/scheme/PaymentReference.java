@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.Result;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ record PaymentReference(
         long checksum) {
     static final int LENGTH = 48;
 
+    /** Fits an {@code EndToEndId}. */
+    private static final int SHORT_LENGTH = 32;
+
     /** ISO 20022's "closed account". The cluster's own declines have other codes. */
     static final String DECLINE_CODE = "AC04";
 
@@ -35,23 +40,32 @@ record PaymentReference(
 
     /** Returns null if {@code text} is not a reference. */
     static @Nullable PaymentReference parseReference(String text) {
-        if (text.length() != LENGTH) {
-            return null;
-        }
         try {
-            long identity = HexFormat.fromHexDigitsToLong(text, 0, WORD_DIGITS);
-            long parties = HexFormat.fromHexDigitsToLong(text, WORD_DIGITS, 2 * WORD_DIGITS);
-            return new PaymentReference(
-                    (int) (identity >>> 56),
-                    (int) (identity >>> 48) & 0xFF,
-                    identity & ((1L << 48) - 1),
-                    (int) (parties >>> 48),
-                    (int) (parties >>> 32) & 0xFFFF,
-                    (int) parties,
+            if (text.length() == SHORT_LENGTH) {
+                ByteBuffer words = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+                return unpackWords(words.getLong(), words.getLong(), words.getLong());
+            }
+            if (text.length() != LENGTH) {
+                return null;
+            }
+            return unpackWords(
+                    HexFormat.fromHexDigitsToLong(text, 0, WORD_DIGITS),
+                    HexFormat.fromHexDigitsToLong(text, WORD_DIGITS, 2 * WORD_DIGITS),
                     HexFormat.fromHexDigitsToLong(text, 2 * WORD_DIGITS, LENGTH));
-        } catch (NumberFormatException _) {
+        } catch (IllegalArgumentException _) {
             return null;
         }
+    }
+
+    private static PaymentReference unpackWords(long identity, long parties, long checksum) {
+        return new PaymentReference(
+                (int) (identity >>> 56),
+                (int) (identity >>> 48) & 0xFF,
+                identity & ((1L << 48) - 1),
+                (int) (parties >>> 48),
+                (int) (parties >>> 32) & 0xFFFF,
+                (int) parties,
+                checksum);
     }
 
     PaymentReference withChecksumOf(CreateSaga saga, long metadataHash) {
@@ -80,6 +94,15 @@ record PaymentReference(
 
     String formatText() {
         return HEX.toHexDigits(packIdentity()) + HEX.toHexDigits(packParties()) + HEX.toHexDigits(checksum);
+    }
+
+    String formatShortText() {
+        return Base64.getUrlEncoder()
+                .encodeToString(ByteBuffer.allocate(3 * Long.BYTES)
+                        .putLong(packIdentity())
+                        .putLong(packParties())
+                        .putLong(checksum)
+                        .array());
     }
 
     private long computeChecksum(long payer, long payee, long amount, long metadataHash) {

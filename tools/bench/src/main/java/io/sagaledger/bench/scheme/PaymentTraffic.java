@@ -40,6 +40,9 @@ final class PaymentTraffic implements Activity {
                     session.payments().getPlanner().planPayment(request.payerBank(), request.firstSequence() + offset),
                     scheduledNanos));
         }
+        if (session.payments().getPlanner().plansIsoMessages()) {
+            PaymentOperation.shareResponse(operations);
+        }
         session.payers().getClient(request.payerBank()).submitBatch(operations, nowNanos);
     }
 }

@@ -24,7 +24,8 @@ public record SchemeConfig(
         InetSocketAddress approvalAddress,
         List<Fault> faults,
         CapUsage caps,
-        AliasUsage aliases) {
+        AliasUsage aliases,
+        boolean iso20022) {
     String getParticipantName(Bank bank) {
         return namePrefix + bank;
     }

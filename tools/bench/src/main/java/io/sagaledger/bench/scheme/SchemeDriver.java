@@ -44,6 +44,7 @@ final class SchemeDriver implements Scenario.Driver {
 
     private final SchemeContext context;
     private final SchemeConfig config;
+    private final @Nullable IsoPayments isoPayments;
     private final Scenario.Environment environment;
     private final List<Phase> phases;
     private final List<BankWorker> workers = new ArrayList<>();
@@ -54,6 +55,7 @@ final class SchemeDriver implements Scenario.Driver {
         this.environment = environment;
         this.phases = phases;
         config = context.config();
+        isoPayments = config.iso20022() ? new IsoPayments(config) : null;
         var random = new SplittableRandom(
                 config.seed() * GeneratorGroup.MAX_COUNT + config.group().index());
         for (int index = 0; index < config.workerCount(); index++) {
@@ -224,10 +226,20 @@ final class SchemeDriver implements Scenario.Driver {
         Affinity affinity = context.createAffinity(bank, siteIndex, part);
         FailoverClient client = worker.getLoadWorker()
                 .createClient(ClientConfig.createForBank(context.getToken(bank), Protocol.BATCH, affinity));
+        IsoBank isoBank = isoPayments == null
+                ? null
+                : new IsoBank(
+                        bank,
+                        worker,
+                        isoPayments,
+                        worker.getLoadWorker()
+                                .createClient(ClientConfig.createForBank(
+                                        context.getToken(bank), Protocol.ISO20022, affinity)));
         List<Node> siteNodes = affinity.nodes().stream()
                 .filter(node -> node.siteIndex() == siteIndex)
                 .toList();
-        return worker.openStream(bank, new Affinity(siteIndex, siteNodes), new MessageStream(bank, worker, client));
+        return worker.openStream(
+                bank, new Affinity(siteIndex, siteNodes), new MessageStream(bank, worker, client, isoBank));
     }
 
     /** Empties {@code streams}. */

@@ -39,14 +39,18 @@ class PaymentPlannerTest {
                 .allMatch(payment -> Objects.requireNonNull(
                                 payments.getExpectedSaga(payment.reference().sequence()))
                         .request()
-                        .equals(payment.request().saga()));
+                        .equals(((CreatePayment) payment.request()).saga()));
         assertThat(planned)
                 .allMatch(payment -> fixture.getPayeeBank(payment)
                                 .accounts()
-                                .contains(payment.request().saga().payee())
+                                .contains(((CreatePayment) payment.request())
+                                        .saga()
+                                        .payee())
                         && fixture.getPayerBank(payment)
                                 .accounts()
-                                .contains(payment.request().saga().payer()));
+                                .contains(((CreatePayment) payment.request())
+                                        .saga()
+                                        .payer()));
         assertThat(measureShare(planned, reference -> reference.payerBankIndex() == 0))
                 .isBetween(0.43, 0.47);
         assertThat(measureShare(planned, reference -> reference.payeeBankIndex() == 0))
@@ -56,7 +60,7 @@ class PaymentPlannerTest {
 
     @Test
     void givesEachPayment200BytesOfReferenceAndMetadata() throws IOException {
-        CreatePayment request = fixture.findPayment(_ -> true).request();
+        var request = (CreatePayment) fixture.findPayment(_ -> true).request();
 
         int metadataBytes = OperatorApi.JSON
                 .readTree(request.metadataJson())

@@ -12,6 +12,7 @@ import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.check.Outcome;
 import io.sagaledger.bench.client.Affinity;
+import io.sagaledger.bench.client.ApiRequest.CreatePayment;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ClientConfig;
 import io.sagaledger.bench.client.ClientContext;
@@ -89,7 +90,8 @@ final class SchemeFixture implements AutoCloseable {
                 InetSocketAddress.createUnresolved("127.0.0.1", 0),
                 faults,
                 CapUsage.NONE,
-                AliasUsage.NONE);
+                AliasUsage.NONE,
+                false);
         lines = new LineChecker(
                 config, FeeSchedule.OF_WORKLOADS, records, (_, report) -> foreignReceipts.add(report), violationLog);
         var scope = new FaultScope(faults, cluster.getNodes());
@@ -169,7 +171,7 @@ final class SchemeFixture implements AutoCloseable {
     }
 
     static String formatMessage(PaymentPlanner.Payment payment, String type) {
-        CreateSaga saga = payment.request().saga();
+        CreateSaga saga = ((CreatePayment) payment.request()).saga();
         return """
 {"type":"%s","transfer_id":"t%d","epoch":3,"payer":%d,"payee":%d,"amount":%d,"reference":"%s","metadata":%s}
 """.formatted(
@@ -178,8 +180,8 @@ final class SchemeFixture implements AutoCloseable {
                         saga.payer(),
                         saga.payee(),
                         saga.amount(),
-                        payment.request().reference(),
-                        new String(payment.request().metadataJson(), StandardCharsets.UTF_8));
+                        ((CreatePayment) payment.request()).reference(),
+                        new String(((CreatePayment) payment.request()).metadataJson(), StandardCharsets.UTF_8));
     }
 
     static JsonLineReader createReader(String text) {

@@ -20,9 +20,11 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The payee's participant accepts a hold; {@code amount} 0 captures all of it. */
-public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer, RowOperation {
+/** The payee's participant accepts a hold; {@code amount} 0 captures all of it. A recall stores {@code returnKey}, which identifies a pacs.004. */
+public record AcceptHold(
+        TransferId id, long amount, @Nullable String returnKey) implements Request.ForTransfer, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
     private static final int AMOUNT = LAYOUT.addColumn();
@@ -35,7 +37,10 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
             WorkClass.DECISION,
             ShardKey.TRANSFER,
             Idempotency.NATURAL,
-            new RowDecoder<>(LAYOUT, (row, _) -> new AcceptHold(ID.getId(row), row.get(AMOUNT))),
+            new RowDecoder<>(
+                    LAYOUT,
+                    (row, tail) -> new AcceptHold(
+                            ID.getId(row), row.get(AMOUNT), tail.hasRemaining() ? tail.readString() : null)),
             List.of(new ApiRoute(
                     "accept_transfer",
                     "POST /v1/transfers/{id}/accept",
@@ -43,6 +48,10 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
                     FieldSet.of(Field.AMOUNT),
                     ResultShape.STORED_OBJECT,
                     RowHandler.copyParsed(AcceptHold::parseFields))));
+
+    public AcceptHold(TransferId id, long amount) {
+        this(id, amount, null);
+    }
 
     private static AcceptHold parseFields(RequestFields fields) {
         long amount = fields.getIntegerOrDefault(Field.AMOUNT, 1, RequestFields.MAX_INTEGER, 0);
@@ -59,5 +68,8 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
         target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
         ID.setId(target.getRow(), id);
         target.set(AMOUNT, amount);
+        if (returnKey != null) {
+            target.writeTail(tail -> tail.writeString(returnKey));
+        }
     }
 }

@@ -16,13 +16,19 @@ import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the open recall of {@code original}, or else its latest one, on the {@code shard} of the original's payee.
  *
  * @param minTimeMillis archived recalls before this time may be omitted, unless their keys last
+ * @param returnKey if not null, the result is the recall that this pacs.004 has accepted, or else the open one
  */
-public record FindRecall(int shard, TransferId original, long minTimeMillis) implements Request.ForShard {
+public record FindRecall(
+        int shard,
+        TransferId original,
+        long minTimeMillis,
+        @Nullable String returnKey) implements Request.ForShard {
     public static final OperationSpec<FindRecall> SPEC = new OperationSpec<>(
             221,
             FeatureLevel.LEVEL_5,
@@ -33,6 +39,10 @@ public record FindRecall(int shard, TransferId original, long minTimeMillis) imp
             Idempotency.NATURAL,
             FindRecall::readFields,
             List.of());
+
+    public FindRecall(int shard, TransferId original, long minTimeMillis) {
+        this(shard, original, minTimeMillis, null);
+    }
 
     /** Passes the open or latest recall of the payment {@code originalId} to {@code callback}, or a problem such as {@code transfer_not_found}. */
     public static void findLatestRecall(
@@ -70,9 +80,11 @@ public record FindRecall(int shard, TransferId original, long minTimeMillis) imp
         writer.writeVarLong(shard);
         original.writeTo(writer);
         writer.writeVarLong(minTimeMillis);
+        writer.writeNullableString(returnKey);
     }
 
     private static FindRecall readFields(ByteReader reader) {
-        return new FindRecall(reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong());
+        return new FindRecall(
+                reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong(), reader.readNullableString());
     }
 }

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.transfer;
 
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -56,7 +57,7 @@ final class RecallCall extends ReturnCall {
                 total,
                 timeoutMillis,
                 reference,
-                attributes);
+                attributes.withIso(IsoData.ofReturn(original, null)));
     }
 
     /** Any earlier recall of the payment names its parties, with which the shard compares the key. */

@@ -1,6 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -16,10 +17,14 @@ final class RefundCall extends ReturnCall {
     private final long amount;
     private final long timeoutMillis;
 
+    /** Whether the request is a transaction of a pacs.004. */
+    private final boolean isPaymentReturn;
+
     RefundCall(RequestFields fields, RouteCall call) {
         super(fields, call);
         amount = fields.getPositiveInteger(Field.AMOUNT);
         timeoutMillis = CreateTransfer.parseTimeoutMillis(fields);
+        isPaymentReturn = fields.getIsoData() != null;
     }
 
     @Override
@@ -56,7 +61,16 @@ final class RefundCall extends ReturnCall {
                 total,
                 timeoutMillis,
                 reference,
-                attributes);
+                attributes.withIso(IsoData.ofReturn(original, isPaymentReturn ? key : null)));
+    }
+
+    @Override
+    void submitWrite(Response.Transfer original, Request write) {
+        if (isPaymentReturn) {
+            new PaymentReturnCall(call, original, (CreateRefund) write).startCall(shardCount);
+        } else {
+            call.submitRequest(write);
+        }
     }
 
     /** Only the original's record named the account that scopes the key, so without it every shard is asked for the account. */

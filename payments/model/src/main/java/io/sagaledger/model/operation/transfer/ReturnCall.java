@@ -22,7 +22,7 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
     final TransferId originalId;
     final @Nullable String reference;
     final TransferAttributes attributes;
-    private final int shardCount;
+    final int shardCount;
 
     ReturnCall(RequestFields fields, RouteCall call) {
         this.call = call;
@@ -42,6 +42,10 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
 
     /** Ends the call after retention has deleted {@code original}'s refund total, or if it is null the original itself. The request may be a retry. */
     abstract void findEarlierRequest(Response.@Nullable Transfer original);
+
+    void submitWrite(Response.Transfer original, Request write) {
+        call.submitRequest(write);
+    }
 
     final void startCall() {
         call.setRestartAction(() -> readOriginal(true));
@@ -70,7 +74,8 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
         Request read = wrapTotalRead(GetRefundTotal.of(original, payeeGeneration, confirmed));
         call.submitRequest(call.getPrincipal(), read, response -> {
             if (response instanceof Response.RefundTotal total) {
-                call.submitRequest(
+                submitWrite(
+                        original,
                         createWrite(original, original.steps().getLast().timeMillis(), total));
             } else if (!confirmed) {
                 readOriginal(true);

@@ -1,0 +1,171 @@
+package io.sagaledger.gateway.iso;
+
+import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.gateway.operation.SettingsCache;
+import io.sagaledger.iso20022.AccountId;
+import io.sagaledger.iso20022.CreditTransfer;
+import io.sagaledger.iso20022.LedgerValues;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.account.GetAccountProfile;
+import io.sagaledger.replica.machine.Principal;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the transactions of a pacs.008 into transfers. */
+final class CreditTransferTranslator {
+    static final Operation CREATE_TRANSFER = Operation.getByBatchName("create_transfer");
+
+    private final SettingsCache settings;
+    private final Settings.Participant sender;
+    private final MessageOptions options;
+    private final PaymentFinder finder;
+    private final Supplier<Fields> fieldsFactory;
+    private final String deadline;
+    private final Response.@Nullable Problem timeViolation;
+
+    CreditTransferTranslator(
+            SettingsCache settings,
+            Settings.Participant sender,
+            MessageOptions options,
+            MessageValidity validity,
+            PaymentFinder finder,
+            Supplier<Fields> fieldsFactory) {
+        this.settings = settings;
+        this.sender = sender;
+        this.options = options;
+        this.finder = finder;
+        this.fieldsFactory = fieldsFactory;
+        // The shard enforces the end too, in its own time.
+        deadline = Instant.ofEpochMilli(
+                        Math.min(options.deadlineMillis(), validity.getEnd().toEpochMilli()))
+                .toString();
+        timeViolation = validity.hasStarted() && !validity.hasEnded() ? null : validity.createProblem();
+    }
+
+    /** Returns whether {@code transfer} can be submitted without a read. */
+    boolean isDirect(CreditTransfer transfer) {
+        return findViolation(transfer) == null
+                && (transfer.creditorAgentBic() == null
+                        || transfer.creditorAccount().scheme() == AccountId.Scheme.IBAN);
+    }
+
+    Fields fillFields(CreditTransfer transfer, Fields fields) {
+        putAccount(
+                transfer.debtorAccount(),
+                fields,
+                Field.PAYER,
+                Field.PAYER_ALIAS,
+                Field.PAYER_ALIAS_TYPE,
+                Field.PAYER_ALIAS_VALUE);
+        putAccount(
+                transfer.creditorAccount(),
+                fields,
+                Field.PAYEE,
+                Field.PAYEE_ALIAS,
+                Field.PAYEE_ALIAS_TYPE,
+                Field.PAYEE_ALIAS_VALUE);
+        fields.putIsoData(LedgerValues.toIsoData(transfer, sender.delivery().iso20022() && !options.waitsForOutcome()));
+        return fields.putString(Field.TRANSACTION_ID, transfer.payment().getTransactionId())
+                .putString(Field.REFERENCE, transfer.payment().endToEndId())
+                .putInteger(Field.AMOUNT, transfer.amount().minorUnits())
+                .putString(Field.CURRENCY, transfer.amount().currency())
+                .putInteger(Field.TIMEOUT_MS, options.timeoutMillis())
+                .putString(Field.DEADLINE, deadline)
+                .putString(Field.WAIT, options.waitsForOutcome() ? null : "accepted");
+    }
+
+    private static void putAccount(
+            AccountId account, Fields fields, Field id, Field alias, Field aliasType, Field aliasValue) {
+        if (account.scheme() == AccountId.Scheme.IBAN) {
+            fields.putObject(alias).putString(aliasType, "iban").putString(aliasValue, account.value());
+        } else {
+            fields.putInteger(id, FieldParsers.parseDigits(account.value()));
+        }
+    }
+
+    private Response.@Nullable Problem findViolation(CreditTransfer transfer) {
+        if (timeViolation != null) {
+            return timeViolation;
+        }
+        String debtorBic = transfer.payment().debtorAgentBic();
+        Settings.Participant debtorAgent = debtorBic == null ? sender : settings.findParticipantByBic(debtorBic);
+        if (debtorAgent == null || debtorAgent.id() != sender.id()) {
+            return createBicProblem("DbtrAgt=%s is not the sender's bic=%s"
+                    .formatted(debtorBic, sender.delivery().bic()));
+        }
+        String creditorBic = transfer.creditorAgentBic();
+        return creditorBic != null && settings.findParticipantByBic(creditorBic) == null
+                ? createBicProblem("CdtrAgt=%s is the bic of no participant".formatted(creditorBic))
+                : null;
+    }
+
+    private static Response.Problem createBicProblem(String detail) {
+        return Response.Problem.ofInvalidField(Field.BIC.getName(), detail);
+    }
+
+    /** Executes a {@code transfer} that is not direct. */
+    void executeTransfer(CreditTransfer transfer, RouteCall call) {
+        Response.Problem violation = findViolation(transfer);
+        if (violation == null) {
+            checkCreditorAccount(transfer, call, false);
+        } else {
+            rejectUnlessRepeated(transfer, violation, call);
+        }
+    }
+
+    /** A sender may take {@code Othr/Id} for a number within the creditor's bank, and would then pay another bank's account. */
+    private void checkCreditorAccount(CreditTransfer transfer, RouteCall call, boolean confirmed) {
+        long account = FieldParsers.parseDigits(transfer.creditorAccount().value());
+        if (account <= 0) {
+            submitTransfer(transfer, call);
+            return;
+        }
+        call.submitRequest(Principal.OPERATOR, new GetAccountProfile(account, confirmed), response -> {
+            Settings.Participant agent =
+                    settings.findParticipantByBic(Objects.requireNonNull(transfer.creditorAgentBic()));
+            if (response instanceof Response.AccountProfile profile
+                    && agent != null
+                    && profile.participantId() == agent.id()) {
+                submitTransfer(transfer, call);
+            } else if (response instanceof Response.Problem && !confirmed) {
+                checkCreditorAccount(transfer, call, true);
+            } else if (response instanceof Response.Problem problem && problem.code() != ErrorCode.ACCOUNT_NOT_FOUND) {
+                call.sendView(problem);
+            } else {
+                // The same answer for both causes tells nothing about other banks' accounts.
+                rejectUnlessRepeated(
+                        transfer,
+                        Response.Problem.ofInvalidField(
+                                Field.PAYEE.getName(),
+                                "CdtrAgt=%s has no account with id=%d".formatted(transfer.creditorAgentBic(), account)),
+                        call);
+            }
+        });
+    }
+
+    private void submitTransfer(CreditTransfer transfer, RouteCall call) {
+        NestedCall.executeRoute(CREATE_TRANSFER, fillFields(transfer, fieldsFactory.get()), call);
+    }
+
+    /** A BIC can have changed, or the message have expired, since an earlier attempt has settled. That must not be reported as rejected. */
+    private void rejectUnlessRepeated(CreditTransfer transfer, Response.Problem violation, RouteCall call) {
+        finder.findByTransactionId(
+                sender, Objects.requireNonNull(transfer.payment().getTransactionId()), call, view -> {
+                    boolean isRepeated = view instanceof Response.Transfer stored
+                            && stored.amount() == transfer.amount().minorUnits()
+                            && Objects.equals(
+                                    stored.reference(), transfer.payment().endToEndId());
+                    boolean isUndecided =
+                            view instanceof Response.Problem problem && problem.code() != ErrorCode.TRANSFER_NOT_FOUND;
+                    call.sendView(isRepeated || isUndecided ? view : violation);
+                });
+    }
+}

@@ -1,0 +1,115 @@
+package io.sagaledger.gateway;
+
+import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.Delivery;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The limits and the temporary errors of {@code POST /v1/iso20022}. Each test also checks that it releases its memory. */
+class IsoEndpointTest extends GatewayTestBase {
+    private static final String ROUTE = "POST /v1/iso20022";
+
+    @BeforeEach
+    void giveThePayerABic() {
+        Settings settings = FakeBackend.INITIAL_SETTINGS;
+        Settings.Participant payer = settings.participantsById()
+                .get(settings.tokens().get(Tokens.hashToken(PAYER_TOKEN)).participantId());
+        // Only the control shard has it, so the gateway must read the settings.
+        backend.confirmedSettings = settings.withVersion(2)
+                .withParticipant(payer.withDelivery(new Delivery(false, false, false, 8, true, false, "NORTDEFFXXX")));
+    }
+
+    private static String formatMessage(int transactionCount) {
+        String transactions = IntStream.range(0, transactionCount)
+                .mapToObj(index -> """
+                <CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>T%d</TxId></PmtId><IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>
+                <Dbtr/><DbtrAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAcct><DbtrAgt/><CdtrAgt/><Cdtr/><CdtrAcct><Id><Othr><Id>2</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>
+                """.formatted(index))
+                .collect(Collectors.joining());
+        return """
+                <Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf>
+                <GrpHdr><MsgId>M</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
+                """.formatted(Instant.now(), transactionCount, transactions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000})
+    void submitsEachTransactionWithADeadlineAndCountsIt(int transactionCount) throws Exception {
+        HttpResponse<String> response =
+                sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, formatMessage(transactionCount)));
+
+        assertThat(response.headers().firstValue("Retry-After")).isEmpty();
+        assertThat(response.body().split("<TxSts>ACSC<", -1)).hasSize(transactionCount + 1);
+        assertThat(backend.requests)
+                .filteredOn(CreateTransfer.class::isInstance)
+                .hasSize(transactionCount)
+                .allMatch(request -> ((CreateTransfer) request).deadlineMillis() != CreateTransfer.NO_DEADLINE);
+        assertThat(sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /metrics", ""))
+                        .body())
+                .contains("sagaledger_gateway_iso20022_transactions_total{message=\"pacs.008\",status=\"ACSC\"} "
+                        + transactionCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_QUORUM", "OUTCOME_UNKNOWN", "QUOTA_EXCEEDED"})
+    void reportsATemporaryErrorAsPending(ErrorCode error) throws Exception {
+        backend.override = request -> request instanceof CreateTransfer ? new Response.Problem(error, "<&>") : null;
+
+        HttpResponse<String> response = sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, formatMessage(1)));
+
+        assertThat(response.headers().firstValue("Retry-After")).isPresent();
+        assertThat(response.body()).contains("<TxSts>PDNG<", "ED06", error.getApiName() + ": &lt;&amp;&gt;");
+    }
+
+    @Test
+    void refusesAMessageBeyondItsLimitsWithoutAWrite() throws Exception {
+        HttpResponse<String> tooMany = sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, formatMessage(1_001)));
+        String tooLarge = exchangeRaw(
+                "POST /v1/iso20022 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nExpect: 100-continue\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                        .formatted(PAYER_TOKEN, (8 << 20) + 1));
+
+        assertThat(tooMany.statusCode()).isEqualTo(400);
+        assertThat(tooMany.body()).contains("<GrpSts>RJCT<", "AM18");
+        assertThat(tooLarge).startsWith("HTTP/1.1 413").contains("8388608 bytes");
+        assertThat(sendRequest(FakeBackend.PAYEE_TOKEN, ROUTE, formatMessage(1)).getText("detail"))
+                .contains("has no bic");
+        assertThat(sendRequest(PAYER_TOKEN, ROUTE + "?wait=yes", formatMessage(1))
+                        .getText("field"))
+                .isEqualTo("wait");
+        assertThat(backend.requests).noneMatch(CreateTransfer.class::isInstance);
+    }
+
+    @Test
+    void keepsTheMemoryOfAMessageUntilItsTransactionsEndAfterADisconnect() throws Exception {
+        backend.deferredRequests = CreateTransfer.class::isInstance;
+        String message = toJson(formatMessage(200));
+
+        List<Runnable> responses = new ArrayList<>();
+        try (var _ = sendRaw(
+                "POST /v1/iso20022 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(PAYER_TOKEN, message.length(), message))) {
+            while (responses.size() < 200) {
+                responses.add(backend.deferredResponses.take());
+            }
+        }
+
+        assertThat(memoryBudget.getReservedBytes()).isGreaterThan(200 * 3_000);
+        responses.forEach(Runnable::run);
+    }
+}

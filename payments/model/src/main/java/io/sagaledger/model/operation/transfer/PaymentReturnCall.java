@@ -1,0 +1,82 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.replica.machine.Sharding;
+
+/**
+ * Executes a transaction of a pacs.004: it accepts the open recall of {@code original}, and is otherwise {@code refund}. Whichever it did first, a
+ * repetition does no more. The recall stores the refund's key for that, and the shard refuses a refund if a recall or a return came after these reads.
+ */
+record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefund refund) {
+    private static final Response.Problem RECALL_DECIDED = new Response.Problem(
+            ErrorCode.OVERLOADED, "Another request has decided the recall. This one had no effect.");
+
+    void startCall(int shardCount) {
+        var read = new FindRecall(
+                new Sharding(shardCount).getShard(original.payee()),
+                original.id(),
+                GetRefundTotal.getCreditMillis(original),
+                refund.key());
+        call.submitRequest(call.getPrincipal(), read, response -> {
+            if (!(response instanceof Response.Transfer recall)) {
+                continueIfNotFound(response, () -> call.submitRequest(refund));
+            } else if (isAcceptedByKey(recall)) {
+                answerRepetition(recall);
+            } else if (recall.state() == TransferState.HELD) {
+                acceptUnlessRefunded(recall);
+            } else {
+                call.submitRequest(refund);
+            }
+        });
+    }
+
+    private boolean isAcceptedByKey(Response.Transfer recall) {
+        return refund.key().equals(recall.attributes().getReturnKey());
+    }
+
+    private void answerRepetition(Response.Transfer recall) {
+        boolean differs = recall.state() != TransferState.COMPENSATED && recall.capturedAmount() != refund.amount();
+        call.sendView(
+                differs
+                        ? new Response.Problem(
+                                ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                                "the same return has accepted the recall with amount=" + recall.capturedAmount())
+                        : recall);
+    }
+
+    private void acceptUnlessRefunded(Response.Transfer recall) {
+        call.submitRequest(call.getPrincipal(), new FindTransfer(refund.account(), refund.key(), true), stored -> {
+            if (stored instanceof Response.Transfer) {
+                call.submitRequest(refund);
+            } else {
+                continueIfNotFound(stored, () -> acceptRecall(recall));
+            }
+        });
+    }
+
+    private void acceptRecall(Response.Transfer recall) {
+        call.submitRequest(
+                call.getPrincipal(), new AcceptHold(recall.id(), refund.amount(), refund.key()), response -> {
+                    if (!(response instanceof Response.Transfer decided)) {
+                        call.sendView(response);
+                    } else if (isAcceptedByKey(decided)) {
+                        answerRepetition(decided);
+                    } else {
+                        // This restarts the call.
+                        call.sendView(RECALL_DECIDED);
+                    }
+                });
+    }
+
+    private void continueIfNotFound(Response response, Runnable continuation) {
+        if (Problems.isTransferNotFound(response)) {
+            continuation.run();
+        } else {
+            call.sendView(response);
+        }
+    }
+}
