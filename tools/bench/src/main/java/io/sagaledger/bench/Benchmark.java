@@ -272,9 +272,7 @@ final class Benchmark {
                 environment,
                 scenario,
                 new ProcessDivision(options).getReportedPhases(scenario),
-                processes,
-                outages,
-                progress);
+                processes, options.getGroup().index() == 0, outages, progress);
     }
 
     private FinalCheck.Summary runFinalCheck(

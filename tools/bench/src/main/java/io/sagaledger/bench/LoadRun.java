@@ -59,6 +59,10 @@ final class LoadRun {
     private final double targetP99Millis;
     private final int progressDelaySeconds;
     private final GeneratorProcesses processes;
+
+    /** Frequent polls and scrapes by dozens of generators would be a load of their own, so only the first times the cluster. */
+    private final boolean timesCluster;
+
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
     LoadRun(
@@ -66,13 +70,12 @@ final class LoadRun {
             Scenario.Environment environment,
             Scenario scenario,
             List<Phase> phases,
-            GeneratorProcesses processes,
-            MajorityOutages outages,
+            GeneratorProcesses processes, boolean timesCluster, MajorityOutages outages,
             PrintWriter progress) {
         this.cluster = cluster;
         this.environment = environment;
         this.phases = phases;
-        this.processes = processes;
+        this.processes = processes; this.timesCluster = timesCluster;
         progressDelaySeconds = scenario.getProgressDelaySeconds();
         flood = scenario.getFlood();
         targetP99Millis = scenario.getTargetP99Millis();
@@ -89,7 +92,7 @@ final class LoadRun {
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));
         resumptions = new ResumptionTracker(clock);
         timeTables = new TimeTableRecorder(
-                environment.admin(), environment.cluster().getNodes(), processes.parent() == null ? phases : List.of());
+                environment.admin(), environment.cluster().getNodes(), timesCluster ? phases : List.of());
     }
 
     LoadReport runLoad(Scenario.Driver driver, List<Fault> faults, ResourceMonitor resources)
@@ -98,8 +101,7 @@ final class LoadRun {
                 var faultRunner = new FaultRunner(cluster, environment.admin(), clock)) {
             status.startPolling(
                     environment.cluster(),
-                    (faults.isEmpty() && cluster.isExclusive()) || processes.parent() != null
-                            ? STATUS_INTERVAL
+                    (faults.isEmpty() && cluster.isExclusive()) || !timesCluster ? STATUS_INTERVAL
                             : STATUS_INTERVAL_WITH_FAULTS);
             faultRunner.startFaults(faults, this::onFault);
             progress.println("Second 0, from which --fault counts, is at unix_ms="

@@ -17,8 +17,8 @@ final class ConnectionPool {
     /** Routing by shard gives every node of a site requests in each flush. In a larger site they wait for a later flush. */
     private static final int MAX_ROUTED_WRITES_PER_FLUSH = 3;
 
-    /** After this time, an unused HTTP/1.1 connection is closed, unless it is the last one to its node. */
-    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** After this time, an unused HTTP/1.1 connection is closed, unless it is the last one to its node. A shorter one causes steady TLS handshakes. */
+ private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final EventLoop eventLoop;
     private final ClientContext context;
