@@ -33,13 +33,13 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // The caller handles the result that these callbacks observe.
 public final class ApprovalPoster implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
-    public static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 2, 4);
+    public static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private static final Logger LOG = LoggerFactory.getLogger(ApprovalPoster.class);
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A wakeup costs as much as a small response. */
-    private static final long POLL_INTERVAL_NANOS = 1_000_000;
+    private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
     private final EventLoopGroup group = EventLoops.createGroup("approval", THREAD_COUNT, () -> POLL_INTERVAL_NANOS);
     private final List<EventLoop> eventLoops =
