@@ -126,6 +126,29 @@ class EventFeedTest extends EventTestBase {
     }
 
     @Test
+    void keepsMegabytesOfNewEventsThroughAReplayOfSeveralSeconds() throws Exception {
+        addEvent(0, "old");
+        backend.deferredRequests = EventFeedTest::isReplayRead;
+        DuplexClient stream = openEvents(PAYER_TOKEN, "");
+        Runnable replayResponse = backend.deferredResponses.take();
+        waitForSharedReads();
+        List<String> keys =
+                IntStream.range(0, 7_000).mapToObj(index -> "key-" + index).toList();
+        backend.events
+                .getFirst()
+                .addAll(keys.stream().map(FakeBackend::createCompletedTransfer).toList());
+        // Each takes two to four ticks.
+        for (int count = 0; count < 7; count++) {
+            waitForSharedReads();
+        }
+
+        replayResponse.run();
+
+        assertThat(readKeysUnchecked(stream, 1 + keys.size())).startsWith("old").containsSequence(keys);
+        assertThat(backend.deferredResponses).isEmpty();
+    }
+
+    @Test
     void stalledClientDelaysOnlyItsOwnStreamAndThenMissesNothing() throws Exception {
         DuplexClient stalled = openFromNow(PAYER_TOKEN, "");
         DuplexClient reading = openFromNow(PAYER_TOKEN, "");

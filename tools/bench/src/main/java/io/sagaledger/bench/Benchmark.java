@@ -272,7 +272,10 @@ final class Benchmark {
                 environment,
                 scenario,
                 new ProcessDivision(options).getReportedPhases(scenario),
-                processes, options.getGroup().index() == 0, outages, progress);
+                processes,
+                options.getGroup().index() == 0,
+                outages,
+                progress);
     }
 
     private FinalCheck.Summary runFinalCheck(

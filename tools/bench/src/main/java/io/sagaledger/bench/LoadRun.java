@@ -70,12 +70,15 @@ final class LoadRun {
             Scenario.Environment environment,
             Scenario scenario,
             List<Phase> phases,
-            GeneratorProcesses processes, boolean timesCluster, MajorityOutages outages,
+            GeneratorProcesses processes,
+            boolean timesCluster,
+            MajorityOutages outages,
             PrintWriter progress) {
         this.cluster = cluster;
         this.environment = environment;
         this.phases = phases;
-        this.processes = processes; this.timesCluster = timesCluster;
+        this.processes = processes;
+        this.timesCluster = timesCluster;
         progressDelaySeconds = scenario.getProgressDelaySeconds();
         flood = scenario.getFlood();
         targetP99Millis = scenario.getTargetP99Millis();
@@ -101,7 +104,8 @@ final class LoadRun {
                 var faultRunner = new FaultRunner(cluster, environment.admin(), clock)) {
             status.startPolling(
                     environment.cluster(),
-                    (faults.isEmpty() && cluster.isExclusive()) || !timesCluster ? STATUS_INTERVAL
+                    (faults.isEmpty() && cluster.isExclusive()) || !timesCluster
+                            ? STATUS_INTERVAL
                             : STATUS_INTERVAL_WITH_FAULTS);
             faultRunner.startFaults(faults, this::onFault);
             progress.println("Second 0, from which --fault counts, is at unix_ms="

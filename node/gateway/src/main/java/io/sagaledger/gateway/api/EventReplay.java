@@ -23,8 +23,8 @@ final class EventReplay {
     /** Beyond both of these limits, the buffers are discarded and start again at a later round. */
     private static final long MAX_BUFFERED_BYTES = 4L << 20;
 
-    /** One round of a large participant can exceed {@link #MAX_BUFFERED_BYTES}, and its replay would then never catch up. */
-    private static final int MAX_BUFFERED_TICKS = 10;
+    /** A large participant's new events arrive about as fast as a replay reads, so it catches up only if its buffers outlast the gap. */
+    private static final int MAX_BUFFERED_TICKS = 100;
 
     /** A replica keeps an expired file for a minute after a read of it, so a stream that waits for its client reads this often. */
     private static final int LEASE_RENEWAL_TICKS = 50;

@@ -31,8 +31,11 @@ final class EventWriter {
     /** A chunk with less free space is sent, so that a typical line never makes it grow. */
     private static final int CHUNK_RESERVE_BYTES = 2 << 10;
 
-    /** A client is slow once a group has waited for this many ticks. */
-    private static final int MAX_QUEUED_TICKS = 3;
+    /** A client is slow once it has taken nothing of a waiting group for this many ticks. */
+    private static final int MAX_STALLED_TICKS = 3;
+
+    /** A client that keeps reading may be this far behind, as it is after the burst that ends a pause or a replay. */
+    private static final int MAX_QUEUED_TICKS = 30;
 
     /** Transfers, which count as the stream's memory until they are encoded, and the cursor after them. */
     private record Group(
@@ -50,6 +53,7 @@ final class EventWriter {
     private int encodedCount;
 
     private boolean sliceScheduled;
+    private long lastWriteTick;
 
     EventWriter(EventRouter router, Exchange exchange, Principal viewer) {
         this.router = router;
@@ -63,7 +67,12 @@ final class EventWriter {
     }
 
     boolean isClientSlow() {
-        return !groups.isEmpty() && router.getTick() - groups.element().tick() >= MAX_QUEUED_TICKS;
+        if (groups.isEmpty()) {
+            return false;
+        }
+        long queuedTicks = router.getTick() - groups.element().tick();
+        return queuedTicks >= MAX_QUEUED_TICKS
+                || Math.min(queuedTicks, router.getTick() - lastWriteTick) >= MAX_STALLED_TICKS;
     }
 
     /** {@code byteCount} is the {@link EventPageReader#estimateBytes} of {@code transfers}. */
@@ -114,6 +123,7 @@ final class EventWriter {
 
     private void writeLines(long maxUnsentBytes) {
         while (!groups.isEmpty() && exchange.getUnsentBytes() <= maxUnsentBytes) {
+            lastWriteTick = router.getTick();
             exchange.sendContent(encodeChunk(groups.element()));
         }
     }

@@ -18,7 +18,7 @@ final class ConnectionPool {
     private static final int MAX_ROUTED_WRITES_PER_FLUSH = 3;
 
     /** After this time, an unused HTTP/1.1 connection is closed, unless it is the last one to its node. A shorter one causes steady TLS handshakes. */
- private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final EventLoop eventLoop;
     private final ClientContext context;
