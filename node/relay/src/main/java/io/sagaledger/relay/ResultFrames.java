@@ -15,11 +15,15 @@ import java.util.Set;
  * participant from a lost frame, a lost result or a lost relay, and needs no timer per batch.
  */
 final class ResultFrames {
+    /** How long the results that no payment waits for are collected. Otherwise each cycle would write to almost every node. */
+    private static final long ROUTINE_INTERVAL_NANOS = 25_000_000;
+
     private record WorkerAddress(int node, int worker) {}
 
     private static final class Output {
         final WorkerAddress address;
         final ByteWriter writer = new ByteWriter();
+        boolean isUrgent;
 
         Output(WorkerAddress address) {
             this.address = address;
@@ -44,6 +48,7 @@ final class ResultFrames {
     private final Map<WorkerAddress, Output> outputs = new HashMap<>();
     private final List<Output> outputsToSend = new ArrayList<>();
     private final Set<OpenFrame> openFrames = new LinkedHashSet<>();
+    private long nextRoutineNanos = Long.MIN_VALUE;
 
     ResultFrames(RelayEnvironment environment) {
         this.environment = environment;
@@ -81,16 +86,26 @@ final class ResultFrames {
         if (writer.isEmpty()) {
             outputsToSend.add(frame.output);
         }
+        frame.output.isUrgent |= type != ResultType.FRAME_OPEN && type != ResultType.ACKNOWLEDGED;
         writer.writeCode(type);
         writer.writeLong(frame.id);
         writer.writeVarLong(number);
     }
 
-    void sendFrames() {
-        for (Output output : outputsToSend) {
-            environment.sendToWorker(output.address.node(), output.address.worker(), output.writer.toByteArray());
-            output.writer.clear();
+    /** Returns when to call again. */
+    long sendFrames(long nowNanos) {
+        boolean sendsAll = !outputsToSend.isEmpty() && nowNanos >= nextRoutineNanos;
+        if (sendsAll) {
+            nextRoutineNanos = nowNanos + ROUTINE_INTERVAL_NANOS;
         }
-        outputsToSend.clear();
+        for (Output output : outputsToSend) {
+            if (sendsAll || output.isUrgent) {
+                environment.sendToWorker(output.address.node(), output.address.worker(), output.writer.toByteArray());
+                output.writer.clear();
+                output.isUrgent = false;
+            }
+        }
+        outputsToSend.removeIf(output -> output.writer.isEmpty());
+        return outputsToSend.isEmpty() ? Long.MAX_VALUE : nextRoutineNanos;
     }
 }
