@@ -172,7 +172,7 @@ public final class Relay {
         }
         pull.writeLines(nowNanos);
         long deadlineNanos = Math.min(nextTickNanos, push.startPosts(nowNanos));
-deadlineNanos = Math.min(deadlineNanos, results.sendFrames(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, results.sendFrames(nowNanos));
         acknowledgementsByNode.forEach((peer, frame) -> environment.sendToRelay(peer, frame.toByteArray()));
         acknowledgementsByNode.clear();
         return deadlineNanos;

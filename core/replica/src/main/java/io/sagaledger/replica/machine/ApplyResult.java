@@ -16,8 +16,16 @@ public sealed interface ApplyResult {
     /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result does not wait for a change. */
     record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
 
-    /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. It is or yields a {@link Deferred}. */
-    record BulkRead(int participantId, ApplyResult read) implements ApplyResult {}
+    /**
+     * A {@code read} of up to {@code recordCount} records. Few of one participant's records are read at a time, so that they delay nobody
+     * else. It is or yields a {@link Deferred}.
+     */
+    record BulkRead(int participantId, int recordCount, ApplyResult read) implements ApplyResult {
+        /** Creates a read of unknown size, which runs alone. */
+        public BulkRead(int participantId, ApplyResult read) {
+            this(participantId, Integer.MAX_VALUE, read);
+        }
+    }
 
     /** A read that also needs the state of the shard's channels. {@code read} runs at once, on the apply thread. */
     record GenerationRead(Function<ReconciledGenerations, ApplyResult> read) implements ApplyResult {}

@@ -5,34 +5,57 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Lets each participant run one {@link ApplyResult.BulkRead} of a replica at a time. The store's read threads also look up keys and
- * single records, which then wait behind a few pages at most, however many a participant has asked for.
+ * Lets each participant run one large {@link ApplyResult.BulkRead} of a replica at a time, or several small ones. The store's read threads
+ * also look up keys and single records, which then wait behind a few pages at most, however many a participant has asked for. Bounded by the
+ * gateways' memory budgets.
  */
 final class BulkReadQueue {
-    /** Has a participant while one of its reads runs. Bounded by the gateways' memory budgets. */
-    private final Map<Integer, ArrayDeque<Runnable>> waitingReadsByParticipantId = new HashMap<>();
+    /** A read ends in a later cycle, so one at a time would limit a participant to about 200 per second. */
+    private static final int MAX_RUNNING_RECORD_COUNT = 64;
 
-    /** Runs {@code startRead} now or after an {@link #onReadEnded} of the same participant. */
-    void addRead(int participantId, Runnable startRead) {
-        ArrayDeque<Runnable> waitingReads = waitingReadsByParticipantId.putIfAbsent(participantId, new ArrayDeque<>(0));
-        if (waitingReads == null) {
-            startRead.run();
-        } else {
-            waitingReads.add(startRead);
+    private record Read(int recordCount, Runnable start) {}
+
+    private static final class ParticipantReads {
+        final ArrayDeque<Read> waitingReads = new ArrayDeque<>(0);
+        long runningRecordCount;
+
+        boolean hasRoom(Read read) {
+            return runningRecordCount == 0 || runningRecordCount + read.recordCount() <= MAX_RUNNING_RECORD_COUNT;
         }
     }
 
-    void onReadEnded(int participantId) {
-        ArrayDeque<Runnable> waitingReads = waitingReadsByParticipantId.get(participantId);
-        if (waitingReads == null || waitingReads.isEmpty()) {
-            waitingReadsByParticipantId.remove(participantId);
-        } else {
-            waitingReads.remove().run();
+    /** Has a participant while one of its reads runs. */
+    private final Map<Integer, ParticipantReads> readsByParticipantId = new HashMap<>();
+
+    /** Runs {@code startRead} now or after an {@link #onReadEnded} of the same participant. */
+    void addRead(int participantId, int recordCount, Runnable startRead) {
+        ParticipantReads reads = readsByParticipantId.computeIfAbsent(participantId, _ -> new ParticipantReads());
+        reads.waitingReads.add(new Read(Math.max(1, recordCount), startRead));
+        startReads(reads);
+    }
+
+    void onReadEnded(int participantId, int recordCount) {
+        ParticipantReads reads = readsByParticipantId.get(participantId);
+        if (reads == null) {
+            return;
+        }
+        reads.runningRecordCount -= Math.max(1, recordCount);
+        startReads(reads);
+        if (reads.runningRecordCount == 0) {
+            readsByParticipantId.remove(participantId, reads);
+        }
+    }
+
+    private static void startReads(ParticipantReads reads) {
+        while (!reads.waitingReads.isEmpty() && reads.hasRoom(reads.waitingReads.element())) {
+            Read read = reads.waitingReads.remove();
+            reads.runningRecordCount += read.recordCount();
+            read.start().run();
         }
     }
 
     /** Forgets all reads, whose callers have been told so. */
     void clear() {
-        waitingReadsByParticipantId.clear();
+        readsByParticipantId.clear();
     }
 }

@@ -108,10 +108,11 @@ public final class ResultResolver {
         openReads.add(readId, callback);
         bulkReads.addRead(
                 bulk.participantId(),
+                bulk.recordCount(),
                 () -> finishRead(
                         readId,
                         () -> resolveRead(bulk.participantId(), bulk.read(), reply -> {
-                            bulkReads.onReadEnded(bulk.participantId());
+                            bulkReads.onReadEnded(bulk.participantId(), bulk.recordCount());
                             callback.accept(reply);
                         })));
     }

@@ -20,6 +20,7 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.ShardListCall;
@@ -85,7 +86,9 @@ final class AccountOperations {
                 context.getKeyHasher(),
                 request,
                 ledger.getAccount(request.account()).getLastEntryOffset());
-        return caller.readInBulk(query::readPage);
+        // The search for the start of a time range reads an unknown number of records.
+        return caller.readInBulk(
+                request.range().equals(TimeRange.ALL) ? request.limit() : Integer.MAX_VALUE, query::readPage);
     }
 
     ApplyResult createAccount(Caller caller, CreateAccount request) {

@@ -17,8 +17,14 @@ public record Caller(Principal principal, boolean awaitsResult) {
 
     /** Returns the result of reading a page of history for this caller. */
     ApplyResult readInBulk(Function<HistoryReader, Response> query) {
+        return readInBulk(Integer.MAX_VALUE, query);
+    }
+
+    /** Like {@link #readInBulk(Function)}, for a query that reads about {@code recordCount} records. */
+    ApplyResult readInBulk(int recordCount, Function<HistoryReader, Response> query) {
         return new ApplyResult.BulkRead(
                 principal.participantId(),
+                recordCount,
                 new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.apply(reader))));
     }
 }

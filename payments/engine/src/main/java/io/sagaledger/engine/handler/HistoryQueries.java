@@ -49,13 +49,15 @@ final class HistoryQueries {
                 inFlightTerms.add(saga.toTerms());
             }
         }
-        return caller.readInBulk(history -> new Response.FoundTerms(Stream.concat(
-                        inFlightTerms.stream(),
-                        otherIds.stream()
-                                .map(id -> TransferRecords.findById(history, id))
-                                .filter(Objects::nonNull)
-                                .map(TransferRecord::toTerms))
-                .toList()));
+        return caller.readInBulk(
+                request.ids().size(),
+                history -> new Response.FoundTerms(Stream.concat(
+                                inFlightTerms.stream(),
+                                otherIds.stream()
+                                        .map(id -> TransferRecords.findById(history, id))
+                                        .filter(Objects::nonNull)
+                                        .map(TransferRecord::toTerms))
+                        .toList()));
     }
 
     ApplyResult exportHistory(Caller caller, ExportHistory request) {
