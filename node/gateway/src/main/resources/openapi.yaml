@@ -2036,7 +2036,7 @@ components:
         deadline:
           type: string
           format: date-time
-          description: The transfer expires then at the latest. A new request that arrives later gets 409 deadline_passed.
+          description: At most one hour ahead. The transfer expires then at the latest. A new request that arrives later gets 409 deadline_passed.
     TransactionId:
       type: string
       minLength: 1

@@ -88,6 +88,7 @@ class BackupTest {
     private static final long CAP = 500;
     private static final long PAY_IN = 30;
     private static final long ALIAS_ACCOUNT = 300;
+    private static final long TRANSACTION_PAYER = 310;
     private static final Alias.Name IBAN = Alias.Name.ofIban("DE89 3704 0044 0532 0130 00");
     private static final long SPLIT_PAYER = 200;
     private static final List<Long> SPLIT_PAYEES = List.of(201L, 202L, 203L, 204L, 205L);
@@ -107,6 +108,7 @@ class BackupTest {
     private Transfer approvingHold;
     private Window closedWindow;
     private Alias alias;
+    private Transfer transaction;
     private JsonNode participants;
     private JsonNode fees;
     private String participantToken;
@@ -222,6 +224,21 @@ class BackupTest {
                 .isEqualTo("net_debit_cap_exceeded");
         client.bookSettlement("bank", "payout", "EUR", null, -headroom).get();
         client.bookSettlement("bank", "second-pay-in", "EUR", null, headroom).get();
+    }
+
+    @Test
+    void keepsTheClaimsOfTransactionIds() throws Exception {
+        client.createAccount(new NewAccount(TRANSACTION_PAYER + 1, "CHF", 0)).get();
+
+        assertThat(client.createTransfer(createTransaction(TRANSACTION_PAYER + 1))
+                        .get()
+                        .reason())
+                .isEqualTo("duplicate_transaction");
+        assertThat(client.getTransferByTransactionId(null, "TX-1").get()).isEqualTo(transaction);
+    }
+
+    private static NewTransfer createTransaction(long payer) {
+        return new NewTransfer("", payer, ALIAS_ACCOUNT, AMOUNT).withTransactionId("TX-1");
     }
 
     @Test
@@ -490,6 +507,9 @@ class BackupTest {
                 .get();
         client.createAccount(new NewAccount(ALIAS_ACCOUNT, "CHF", 0)).get();
         alias = client.createAlias(IBAN, ALIAS_ACCOUNT).get();
+        client.createAccount(new NewAccount(TRANSACTION_PAYER, "CHF", 0)).get();
+        transaction =
+                client.createTransfer(createTransaction(TRANSACTION_PAYER)).get();
         client.createAccount(new NewAccount(SPLIT_PAYER, "USD", OPENING_BALANCE))
                 .get();
         SPLIT_PAYEES.stream()

@@ -330,7 +330,7 @@ class FakeBackend implements Backend {
                 31,
                 2,
                 2,
-                new SagaStatistics(1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 0, 0, 0, 0, 0));
+                new SagaStatistics(1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 
     @Override

@@ -371,7 +371,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public SagaStatistics getStatistics() {
-        return state.sagas.getStatistics(state.windowRegistry, state.aliases);
+        return state.sagas.getStatistics(state.windowRegistry, state.aliases, state.claimGrants);
     }
 
     @Override

@@ -52,11 +52,11 @@ class ApprovalTest {
         assertProblem(cluster.submitRequest(bank, new SubmitVerdict(id, false, 1)), ErrorCode.STALE_EPOCH);
         assertThat(owner.machine.getStatistics())
                 .isEqualTo(new SagaStatistics(
-                        1, 1, 1, 0, 0, 1, 0, 0, 1, startMillis, startMillis + TIMEOUT_MILLIS, 0, 0, 0, 0));
+                        1, 1, 1, 0, 0, 1, 0, 0, 1, startMillis, startMillis + TIMEOUT_MILLIS, 0, 0, 0, 0, 0, 0));
         assertThat(cluster.runSaga(new SubmitVerdict(id, true, 2)).state()).isEqualTo(TransferState.COMPLETED);
         assertThat(cluster.runSaga(new SubmitVerdict(id, false, 2)).state()).isEqualTo(TransferState.COMPLETED);
         assertThat(owner.machine.getStatistics())
-                .isEqualTo(new SagaStatistics(1, 0, 0, 0, 0, 0, 1, 0, 1, 0, Long.MAX_VALUE, 0, 0, 0, 0));
+                .isEqualTo(new SagaStatistics(1, 0, 0, 0, 0, 0, 1, 0, 1, 0, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0));
         assertThat(owner.machine.isPending(owner.tasks.getFirst())).isFalse();
     }
 

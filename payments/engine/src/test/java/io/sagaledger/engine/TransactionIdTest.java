@@ -352,6 +352,21 @@ class TransactionIdTest {
                 ErrorCode.IDEMPOTENCY_KEY_REUSED);
     }
 
+    @Test
+    void neverPaysARequestWithADeadlineTwice() {
+        CreateTransfer request = createPayment(PAYER, ID)
+                .withDeadline(cluster.getTimeMillis() + CreateTransfer.MAX_DEADLINE_LEAD_MILLIS);
+        assertProblem(
+                startPayment(request.withDeadline(request.deadlineMillis() + 1)).awaitResponse(),
+                ErrorCode.INVALID_REQUEST);
+        Response.Transfer original = pay(request);
+        advanceLogs(Duration.ofDays(2));
+
+        assertProblem(startPayment(request).awaitResponse(), ErrorCode.DEADLINE_PASSED);
+        assertThat(findTransfer(sender, ID)).isEqualTo(original);
+        cluster.assertBalances(PAYEE, AMOUNT, 0);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsNotFoundFinalAfterTheDeadline(boolean isClaimDelayed) {

@@ -15,6 +15,7 @@ import io.sagaledger.replica.machine.MachineStatistics;
  * @param openWindow on the control shard, the open settlement window, and otherwise 0
  * @param closingSinceMillis on the control shard, the cutoff of the oldest window that is closing, or 0
  * @param staleAliasAttestations the attempts of transfers that this shard has rejected for an outdated alias
+ * @param overdueClaims the transfers whose transaction id was not granted in time, so that their request had to resolve its claim
  */
 public record SagaStatistics(
         long accounts,
@@ -31,7 +32,9 @@ public record SagaStatistics(
         long openWindow,
         long closingSinceMillis,
         long aliases,
-        long staleAliasAttestations)
+        long staleAliasAttestations,
+        long duplicateTransactions,
+        long overdueClaims)
         implements MachineStatistics {
 
     public static SagaStatistics of(ShardStatus status) {
@@ -60,10 +63,14 @@ public record SagaStatistics(
         writer.writeVarLong(closingSinceMillis);
         writer.writeVarLong(aliases);
         writer.writeVarLong(staleAliasAttestations);
+        writer.writeVarLong(duplicateTransactions);
+        writer.writeVarLong(overdueClaims);
     }
 
     public static SagaStatistics readFrom(ByteReader reader) {
         return new SagaStatistics(
+                reader.readVarLong(),
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

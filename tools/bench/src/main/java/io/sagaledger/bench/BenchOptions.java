@@ -259,6 +259,9 @@ final class BenchOptions {
                     "Gives every bank of scheme a net debit cap: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     CapUsage caps = CapUsage.NONE;
 
+    @Option(names = "--transaction-ids", description = "Makes scheme send each key as a transaction_id.")
+    boolean sendsTransactionIds;
+
     @Option(
             names = "--aliases",
             paramLabel = "PARTIES",
@@ -392,6 +395,7 @@ final class BenchOptions {
                     approvalAddress,
                     faults,
                     caps,
+                    sendsTransactionIds,
                     protocol == Protocol.ISO20022 ? AliasUsage.BOTH : aliases,
                     protocol == Protocol.ISO20022);
             return new SchemeScenario(config, createPhases(workload, population.getOwnShare()));
@@ -489,11 +493,12 @@ final class BenchOptions {
                     });
         } else if (parsed.hasMatchedOption("--pull-fraction")
                 || caps != CapUsage.NONE
+                || sendsTransactionIds
                 || aliases != AliasUsage.NONE
                 || processCount != null
                 || faults.stream().anyMatch(Fault::silencesBanks)) {
             throw new IllegalArgumentException(
-                    "--pull-fraction, --caps, --aliases, --processes and the fault silence require --workload scheme");
+                    "--pull-fraction, --caps, --transaction-ids, --aliases, --processes and the fault silence require --workload scheme");
         }
         if (getGroup().count() > 1 && (clusterFile == null || startTime == null)) {
             throw new IllegalArgumentException("--generator requires --cluster and --start-at");

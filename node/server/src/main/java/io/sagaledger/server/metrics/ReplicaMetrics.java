@@ -89,6 +89,14 @@ public final class ReplicaMetrics {
                 "stale_alias_attestations",
                 "Attempts of transfers whose alias had to be resolved again",
                 status -> SagaStatistics.of(status).staleAliasAttestations());
+        addCounter(
+                "duplicate_transactions",
+                "Transfers that were declined as duplicate_transaction",
+                status -> SagaStatistics.of(status).duplicateTransactions());
+        addCounter(
+                "overdue_claims",
+                "Transfers that waited 1 s for the claim of their transaction id",
+                status -> SagaStatistics.of(status).overdueClaims());
     }
 
     /** Returns 0 for a time in the future and for 0, which stands for no time. The host's clock can differ from log time by any amount. */

@@ -203,7 +203,7 @@ class IncidentTimelineTest {
     }
 
     private void recordSample(boolean hasQuorum, int ownerSite, long inheritedCount, long nowMillis) {
-        var statistics = new SagaStatistics(0, 0, 0, 0, 0, inheritedCount, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        var statistics = new SagaStatistics(0, 0, 0, 0, 0, inheritedCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         var replica = new ShardStatus(
                 7, 0, ownerSite, 1, ownerSite != NodeIds.NONE, 0, false, true, true, 0, 3, 3, statistics);
         timeline.recordSample(new ClusterView(hasQuorum, List.of()), List.of(replica), nowMillis);

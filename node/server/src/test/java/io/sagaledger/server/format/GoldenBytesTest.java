@@ -38,6 +38,7 @@ import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
@@ -131,6 +132,14 @@ class GoldenBytesTest {
                 "CreateTransfer/attested",
                 new CreateTransfer(15, "key", 11, 16, 10_000, null, false, true)
                         .withAttestation(SampleGenerator.FULL.createSample(Response.Attestation.class)),
+                Request::writeTo,
+                Operations::readRequest);
+        golden.<Request>addValue(
+                "CreateTransfer/transaction",
+                new CreateTransfer(15, "TX-1", 11, 16, 10_000, null, false, true)
+                        .withOptions(null, TransferAttributes.NONE.withTransactionIdState(TransactionIdState.PRESENT))
+                        .withDeadline(17)
+                        .withClaimChecked(true),
                 Request::writeTo,
                 Operations::readRequest);
         golden.<Request>addValue(

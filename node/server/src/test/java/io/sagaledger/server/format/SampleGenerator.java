@@ -5,12 +5,14 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -70,8 +72,19 @@ public enum SampleGenerator {
             TransferAttributes attributes,
             PayeeHint payeeHint) {
         CreateTransfer toRequest() {
+            // The samples keep the bytes of release 0.4.0. Those of responses pin the newer attributes.
+            var releasedAttributes = new TransferAttributes(
+                    attributes.metadata(),
+                    attributes.refundReasonCode(),
+                    attributes.decisionReasonCode(),
+                    attributes.voidable(),
+                    attributes.group(),
+                    null,
+                    PartyAliases.NONE,
+                    TransactionIdState.NONE,
+                    null);
             return new CreateTransfer(account, packedKey, payee, amount, timeoutMillis, reference, hold, waitForOutcome)
-                    .withOptions(currency, attributes)
+                    .withOptions(currency, releasedAttributes)
                     .withAttestation(
                             Response.Attestation.ofHint(payeeHint.participantId(), payeeHint.currencyNumber()));
         }

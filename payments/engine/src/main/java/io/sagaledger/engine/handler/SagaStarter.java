@@ -45,6 +45,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +117,10 @@ final class SagaStarter {
                     "currency=%s differs from the currency %s of payer=%d"
                             .formatted(request.currency(), payer.getCurrency(), payer.getId())));
         }
-        if (state.context.getTimeMillis() >= request.deadlineMillis() && !retriesLostDebit(request)) {
-            return new ApplyResult.Ready(Problems.createDeadlinePassed(request.deadlineMillis()));
+        Response.Problem deadlineProblem =
+                request.deadlineMillis() == CreateTransfer.NO_DEADLINE ? null : checkDeadline(request);
+        if (deadlineProblem != null) {
+            return new ApplyResult.Ready(deadlineProblem);
         }
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId(), request);
         if (refusal != null) {
@@ -148,6 +151,19 @@ final class SagaStarter {
         return request.attributes().hasTransactionId()
                 ? runClaimingSaga(caller, request, saga)
                 : runSaga(caller, request, saga);
+    }
+
+    private Response.@Nullable Problem checkDeadline(CreateTransfer request) {
+        long remainingMillis = request.deadlineMillis() - state.context.getTimeMillis();
+        if (remainingMillis > CreateTransfer.MAX_DEADLINE_LEAD_MILLIS) {
+            return Response.Problem.ofInvalidField(
+                    Field.DEADLINE.getName(),
+                    "deadline must be at most one hour after the cluster's time "
+                            + Instant.ofEpochMilli(state.context.getTimeMillis()));
+        }
+        return remainingMillis <= 0 && !retriesLostDebit(request)
+                ? Problems.createDeadlinePassed(request.deadlineMillis())
+                : null;
     }
 
     /** The payee has the money of such a transfer, so its deadline must not prevent the repair. */

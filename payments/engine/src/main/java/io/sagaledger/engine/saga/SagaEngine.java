@@ -92,6 +92,9 @@ public final class SagaEngine {
         if (saga.isUnclaimed()) {
             saga.markEndedUnclaimed(reason);
         }
+        if (reason == Reason.DUPLICATE_TRANSACTION) {
+            stepContext.claimGrants().countDuplicate();
+        }
         saga.setReason(reason);
         // A local step that refuses has had no effect, whereas a waiting step may have had one.
         int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.getStepIndex() - 1 : saga.getStepIndex();
@@ -124,6 +127,7 @@ public final class SagaEngine {
                     && saga.getDetails().attributes().hasTransactionId()) {
                 sagas.setTimer(saga, saga.getDeadlineMillis());
                 if (saga.isUnclaimed()) {
+                    stepContext.claimGrants().countOverdueClaim();
                     context.emitEffect(new OverdueClaim(saga));
                 }
             } else if (isDeferred.test(saga)) {

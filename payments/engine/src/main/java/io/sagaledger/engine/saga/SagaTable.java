@@ -14,6 +14,7 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.message.ClaimGrant;
 import io.sagaledger.engine.table.AliasTable;
+import io.sagaledger.engine.table.ClaimGrants;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.RefundFilter;
 import io.sagaledger.engine.table.WindowRegistry;
@@ -398,7 +399,7 @@ public final class SagaTable {
         return getCount(TransferState.APPROVING) + getCount(TransferState.HELD) + getCount(TransferState.CREDITING);
     }
 
-    public SagaStatistics getStatistics(WindowRegistry windows, AliasTable aliases) {
+    public SagaStatistics getStatistics(WindowRegistry windows, AliasTable aliases, ClaimGrants claims) {
         return new SagaStatistics(
                 ledger.getAccountCount(),
                 getInFlightCount(),
@@ -414,7 +415,9 @@ public final class SagaTable {
                 windows.getOpenWindow(),
                 windows.getClosingSinceMillis(),
                 aliases.getCounts().getTotal(),
-                aliases.getStaleCount());
+                aliases.getStaleCount(),
+                claims.getDuplicateCount(),
+                claims.getOverdueCount());
     }
 
     /** Starts a scan that adds the present holds to {@code audit}. */

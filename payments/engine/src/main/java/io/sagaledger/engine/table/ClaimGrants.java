@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The anchor times of the grants that no saga of this shard has consumed yet. */
+/** The anchor times of the grants that no saga of this shard has consumed yet, and counts of the sagas that got none. */
 public final class ClaimGrants {
     private record TransferKey(long account, long keyHash, long fingerprint) {
         static TransferKey of(ClaimGrant grant) {
@@ -30,6 +30,9 @@ public final class ClaimGrants {
 
     /** The grants that this replica has proposed as the owner, and not applied. They are not replicated state. */
     private final Map<TransferKey, Long> proposedAnchors = new HashMap<>();
+
+    private long duplicateCount;
+    private long overdueCount;
 
     public ClaimGrants(MachineContext context) {
         this.context = context;
@@ -81,7 +84,25 @@ public final class ClaimGrants {
                         anchorMillis, transfer.getFirstStep().timeMillis());
     }
 
+    public void countDuplicate() {
+        duplicateCount++;
+    }
+
+    public long getDuplicateCount() {
+        return duplicateCount;
+    }
+
+    public void countOverdueClaim() {
+        overdueCount++;
+    }
+
+    public long getOverdueCount() {
+        return overdueCount;
+    }
+
     public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(duplicateCount);
+        writer.writeVarLong(overdueCount);
         writer.writeVarLong(earlyAnchors.size());
         earlyAnchors.forEach((key, anchorMillis) -> {
             writer.writeVarLong(key.account());
@@ -92,6 +113,8 @@ public final class ClaimGrants {
     }
 
     public void restore(ByteReader reader) {
+        duplicateCount = reader.readVarLong();
+        overdueCount = reader.readVarLong();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             earlyAnchors.put(
                     new TransferKey(reader.readVarLong(), reader.readLong(), reader.readLong()), reader.readVarLong());

@@ -81,14 +81,15 @@ public sealed interface ApiRequest {
 
         @Override
         public void writeTo(RequestEncoder encoder) {
-            writeFields(encoder, false, false);
+            writeFields(encoder, false, false, false);
         }
 
-        private JsonBuffer writeFields(RequestEncoder encoder, boolean payerByIban, boolean payeeByIban) {
+        private JsonBuffer writeFields(
+                RequestEncoder encoder, boolean hasTransactionId, boolean payerByIban, boolean payeeByIban) {
             JsonBuffer body = mode == SagaMode.HOLD
                     ? encoder.startPost("create_hold", "/v1/holds")
                     : encoder.startPost("create_transfer", TRANSFERS_PATH);
-            if (payerByIban) {
+            if (hasTransactionId) {
                 body.addField("transaction_id", key);
             } else {
                 encoder.setIdempotencyKey(key);
@@ -109,7 +110,12 @@ public sealed interface ApiRequest {
     /** A transfer with a reference, and with {@code metadataJson} as its metadata. */
     @SuppressWarnings("ArrayRecordComponent") // No instance is compared.
     record CreatePayment(
-            CreateSaga saga, String reference, byte[] metadataJson, boolean payerByIban, boolean payeeByIban)
+            CreateSaga saga,
+            String reference,
+            byte[] metadataJson,
+            boolean hasTransactionId,
+            boolean payerByIban,
+            boolean payeeByIban)
             implements ApiRequest {
         @Override
         public long getRoutingAccount() {
@@ -118,7 +124,7 @@ public sealed interface ApiRequest {
 
         @Override
         public void writeTo(RequestEncoder encoder) {
-            saga.writeFields(encoder, payerByIban, payeeByIban)
+            saga.writeFields(encoder, hasTransactionId, payerByIban, payeeByIban)
                     .addConstantField("reference", reference)
                     .addRawField("metadata", metadataJson);
         }
@@ -143,7 +149,7 @@ public sealed interface ApiRequest {
             implements IsoTransaction {
         @Override
         public void writeTo(RequestEncoder encoder) {
-            saga.writeFields(encoder, true, true).addConstantField("reference", endToEndId);
+            saga.writeFields(encoder, true, true, true).addConstantField("reference", endToEndId);
         }
     }
 

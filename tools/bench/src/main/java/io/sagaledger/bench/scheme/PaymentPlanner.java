@@ -112,6 +112,7 @@ final class PaymentPlanner {
                         saga,
                         reference.formatText(),
                         metadata,
+                        config.sendsTransactionIds() || config.aliases() == AliasUsage.BOTH,
                         config.aliases() == AliasUsage.BOTH,
                         config.aliases() != AliasUsage.NONE));
     }

@@ -24,6 +24,7 @@ public record SchemeConfig(
         InetSocketAddress approvalAddress,
         List<Fault> faults,
         CapUsage caps,
+        boolean sendsTransactionIds,
         AliasUsage aliases,
         boolean iso20022) {
     String getParticipantName(Bank bank) {

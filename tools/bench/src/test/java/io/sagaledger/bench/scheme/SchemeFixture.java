@@ -90,6 +90,7 @@ final class SchemeFixture implements AutoCloseable {
                 InetSocketAddress.createUnresolved("127.0.0.1", 0),
                 faults,
                 CapUsage.NONE,
+                false,
                 AliasUsage.NONE,
                 false);
         lines = new LineChecker(

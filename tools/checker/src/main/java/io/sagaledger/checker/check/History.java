@@ -18,6 +18,7 @@ import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.SiteFault;
 import io.sagaledger.checker.history.StreamDelivery;
+import io.sagaledger.checker.history.TransactionUse;
 import io.sagaledger.checker.history.Transfer;
 import io.sagaledger.checker.history.WindowStatement;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class History {
     final List<CapReading> capReadings;
     final List<RecallRound> recallRounds;
     final List<AliasUse> aliasUses;
+    final List<TransactionUse> transactionUses;
     final List<WindowStatement> windowStatements;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
@@ -83,6 +85,7 @@ final class History {
         capReadings = selectEvents(events, CapReading.class).toList();
         recallRounds = selectEvents(events, RecallRound.class).toList();
         aliasUses = selectEvents(events, AliasUse.class).toList();
+        transactionUses = selectEvents(events, TransactionUse.class).toList();
         windowStatements = selectEvents(events, WindowStatement.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())

@@ -19,6 +19,7 @@ public final class HistoryChecker {
             new WindowCheck(),
             new CapCheck(),
             new AliasCheck(),
+            new TransactionCheck(),
             new RecallCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),

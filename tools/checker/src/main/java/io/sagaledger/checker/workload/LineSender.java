@@ -8,10 +8,16 @@ import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Json;
 import io.sagaledger.checker.history.Micros;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
-/** Sends single batch lines as the operator, each attempt to a random node. */
-record LineSender(HttpApi api, Random random) {
+/** Sends single batch lines with {@code token}, or as the operator if that is null. Each attempt goes to a random node. */
+record LineSender(HttpApi api, Random random, @Nullable String token) {
+    LineSender(HttpApi api, Random random) {
+        this(api, random, null);
+    }
+
     /** Repeats {@code line} until its answer is definite, and returns that body, or a missing node. */
     JsonNode sendLine(ObjectNode line) throws InterruptedException {
         long deadlineMicros = Micros.readClock() + RecordingClient.RETRY_TIMEOUT_MICROS;
@@ -30,9 +36,10 @@ record LineSender(HttpApi api, Random random) {
     }
 
     private JsonNode sendAttempt(ObjectNode line) throws InterruptedException {
+        HttpRequest.Builder request = api.createBatch(api.chooseNode(random), Caller.OPERATOR, line + "\n");
         try {
             return Json.MAPPER.readTree(api.sendRequest(
-                            api.createBatch(api.chooseNode(random), Caller.OPERATOR, line + "\n"),
+                            token == null ? request : request.setHeader("Authorization", "Bearer " + token),
                             HttpApi.REQUEST_TIMEOUT)
                     .body());
         } catch (IOException _) {

@@ -69,6 +69,7 @@ public final class Workload {
             racer.createAccounts(provisioner);
             var cappedBank = new CappedBank(api, history, new Random(random.nextLong()));
             var aliasRacer = new AliasRacer(api, history, new Random(random.nextLong()), provisioner);
+            var transactionRacer = new TransactionRacer(api, history, new Random(random.nextLong()), endpoint);
             readEventsToEnd(followers);
             try (TaskGroup tasks = new TaskGroup(history)) {
                 tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
@@ -77,6 +78,7 @@ public final class Workload {
                     var recallRacer = new RecallRacer(api, history, new Random(random.nextLong()));
                     tasks.startTask(() -> recallRacer.runRounds(() -> stopped));
                 }
+                tasks.startTask(() -> transactionRacer.runRounds(() -> stopped));
                 tasks.startTask(() -> {
                     cappedBank.sendRequests(() -> stopped);
                     cappedBank.payHeadroom();

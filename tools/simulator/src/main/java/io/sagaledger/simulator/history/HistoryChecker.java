@@ -167,6 +167,7 @@ public final class HistoryChecker {
         windows.checkTotals(ledger.getTransfers());
         windows.checkRecoveryMarks();
         windows.checkStamps(ledger, client.awaitAllResponses(), observations, writes);
+        new TransactionChecker(cluster, ledger, observations, operations).checkTransactions(client.listLookups());
         new AliasChecker(operations, writes).checkAliases(ledger);
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new RecallChecker(cluster, ledger).checkRecalls();

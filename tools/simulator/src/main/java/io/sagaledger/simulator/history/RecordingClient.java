@@ -4,10 +4,12 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transaction.TransactionLookup;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.NodeProcess;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class RecordingClient {
     private final SimulatedCluster cluster;
     private final @Nullable SimulatedGateway gateway;
     private final List<Notice> notices = new ArrayList<>();
+    private final List<TransactionChecker.Lookup> lookups = new ArrayList<>();
     private final Scheduler scheduler;
     private final Trace trace;
     private final List<Operation> operations = new ArrayList<>();
@@ -90,6 +94,32 @@ public final class RecordingClient {
             }
         }
         return operation;
+    }
+
+    /** Starts a confirmed lookup of a transaction id of {@code participant}, as the gateway does, and records its result. */
+    public void lookUpTransaction(SimulatedNode node, Principal principal, String participant, String transactionId) {
+        long startTime = ++logicalTime;
+        long minClockMillis = cluster.getNodes().stream()
+                .mapToLong(other -> other.getClock().getWallMillis())
+                .min()
+                .orElseThrow();
+        long startMillis = Math.min(minClockMillis, scheduler.getWallMillis());
+        new TransactionLookup(
+                        (read, callback) -> submitRequest(
+                                node,
+                                principal,
+                                read,
+                                answered -> callback.accept(Objects.requireNonNull(answered.getResponse()))),
+                        principal.participantId(),
+                        participant,
+                        PackedKey.of(transactionId),
+                        true)
+                .findTransfer(response -> lookups.add(new TransactionChecker.Lookup(
+                        principal, participant, transactionId, startTime, startMillis, response)));
+    }
+
+    List<TransactionChecker.Lookup> listLookups() {
+        return List.copyOf(lookups);
     }
 
     private boolean haveReadsStalledSince(long startNanos) {

@@ -12,6 +12,7 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.transaction.FindClaimHolder;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -105,6 +106,8 @@ final class ResponseChecker {
             // ParticipantChecker decides whether the id ranges forbid a creation.
             case FORBIDDEN -> !operation.getPrincipal().isOperator() || request instanceof CreateAccount;
             case NET_DEBIT_CAP_EXCEEDED -> request instanceof BookSettlement settlement && settlement.amount() < 0;
+            case DEADLINE_PASSED ->
+                request instanceof CreateTransfer transfer && transfer.deadlineMillis() != CreateTransfer.NO_DEADLINE;
             case STALE_EPOCH -> request instanceof SubmitVerdict;
             case RECALL_EXISTS -> request instanceof CreateRecall;
             case INSUFFICIENT_FUNDS ->
@@ -168,6 +171,10 @@ final class ResponseChecker {
         boolean matches = switch (operation.getRequest()) {
             case Request.KeyedWrite write -> WriteIndex.isResultOf(write, transfer);
             case FindTransfer read -> ScopedKey.of(transfer).equals(ScopedKey.of(read));
+            case FindClaimHolder read ->
+                ScopedKey.of(transfer)
+                        .equals(new ScopedKey(
+                                read.account(), read.transactionId().toString()));
             case Request.ForTransfer request -> request.id().equals(transfer.id());
             default -> false;
         };

@@ -97,6 +97,7 @@ public final class RandomWorkload {
         cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
         cluster.getApprovalEndpoint()
                 .addCreditListener(notice -> observers.readEffects(notice.id(), notice.payer(), notice.payee()));
+        new TransactionWorkload(cluster, recorder, client, fixture, random.split()).startRounds();
         aliases.createAccountsAndStart();
         setRunning(true);
         client.repeatTask(intervalNanos, this::submitNextRequest);

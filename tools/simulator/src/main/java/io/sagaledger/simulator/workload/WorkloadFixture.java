@@ -160,6 +160,12 @@ final class WorkloadFixture {
         return requireNonNull(creations.get(accounts.indexOf(account)).participant());
     }
 
+    List<Long> listAccounts(String participant) {
+        return accounts.stream()
+                .filter(account -> getParticipant(account).equals(participant))
+                .toList();
+    }
+
     boolean containsAccount(long account) {
         return accounts.contains(account);
     }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Prints what the workers of all five sites need per saga. The arguments are an empty directory, the sagas per shard and cycle, the round count, and optionally {@code aliases}. */
+/** Prints what the workers of all five sites need per saga. The arguments are an empty directory, the sagas per shard and cycle, the round count, and optionally {@code aliases} and {@code ids}. */
 public final class DataPathBenchmark {
     private static final int SHARD_COUNT = 10;
     private static final int NODES_PER_SITE = 2;
@@ -18,6 +18,7 @@ public final class DataPathBenchmark {
         int sagasPerCycle = SHARD_COUNT * Integer.parseInt(arguments[1]);
         try (var cluster = new WorkerCluster(Path.of(arguments[0]), SHARD_COUNT, NODES_PER_SITE, CYCLE_NANOS)) {
             var load = new RowLoad(cluster, ACCOUNT_COUNT);
+            load.sendsTransactionIds = List.of(arguments).contains("ids");
             if (List.of(arguments).contains("aliases")) {
                 load.createAliases();
             }

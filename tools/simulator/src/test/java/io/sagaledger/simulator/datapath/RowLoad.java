@@ -11,6 +11,7 @@ import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferState;
@@ -66,6 +67,9 @@ final class RowLoad implements ClientSink {
     private final ResponseRow response = new ResponseRow();
     private final RequestRow request = new RequestRow();
     private long openCount;
+
+    /** Whether the key of each transfer is a transaction id. */
+    boolean sendsTransactionIds;
 
     RowLoad(WorkerCluster cluster, int accountCount) {
         this.cluster = cluster;
@@ -152,16 +156,7 @@ final class RowLoad implements ClientSink {
             long payee = 1 + (payer + random.nextLong(accountCount - 1L)) % accountCount;
             boolean hold = random.nextInt(10) == 0;
             var key = new PackedKey(random.nextLong(), random.nextLong(), null);
-            submitRow(
-                    payer,
-                    aliases == null
-                            ? new CreateTransfer(payer, key, payee, AMOUNT, 10_000, null, hold, true)
-                            : new CreateTransfer(payer, key, 0, AMOUNT, 10_000, null, hold, true)
-                                    .withOptions(
-                                            null,
-                                            TransferAttributes.NONE.withAliases(
-                                                    new PartyAliases(null, aliases[(int) payee]))),
-                    hold ? Expectation.HELD : Expectation.COMPLETED);
+            submitRow(payer, createRequest(payer, key, payee, hold), hold ? Expectation.HELD : Expectation.COMPLETED);
         }
         for (int index = 0; index < submittersByWorker.size(); index++) {
             cluster.workers.get(index).inbox.add(submittersByWorker.get(index));
@@ -172,6 +167,15 @@ final class RowLoad implements ClientSink {
             responses.removeRecord(response);
             checkResponse(expectation);
         }
+    }
+
+    private CreateTransfer createRequest(long payer, PackedKey key, long payee, boolean hold) {
+        var transfer = new CreateTransfer(payer, key, aliases == null ? payee : 0, AMOUNT, 10_000, null, hold, true);
+        TransferAttributes attributes = TransferAttributes.NONE
+                .withAliases(aliases == null ? PartyAliases.NONE : new PartyAliases(null, aliases[(int) payee]))
+                .withTransactionIdState(
+                        sendsTransactionIds && !hold ? TransactionIdState.PRESENT : TransactionIdState.NONE);
+        return attributes.isEmpty() ? transfer : transfer.withOptions(null, attributes);
     }
 
     /** Runs cycles until every request has its response. */

@@ -130,6 +130,10 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
 
     public static final long MAX_TIMEOUT_MILLIS = 25_000;
     public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    /** The shortest key period, so that no key expires before its request's deadline. */
+    public static final long MAX_DEADLINE_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
+
     static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     public static final int MAX_REFERENCE_LENGTH = 255;
 
