@@ -56,11 +56,9 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## Windows and caps
 
-- Caps and settlements accept an unregistered currency, so a typing error leaves a bank without its cap.
-- A forced recovery that loses whole windows reuses their ids, and marks only the first as `recovered`.
+- The ids of wholly lost windows are used again unless the first close after the recovery names the highest of them.
 - On 600 shards and six cores, a close took 2.7 to 3.8 s and delayed a payment by up to 2 s, and setting 3,000 caps took about a minute.
 - A payout that needs an unavailable shard waited 41 s for its 503.
-- `CapacityGuard` does not count the heap of the allowances.
 
 ## Barely tested
 

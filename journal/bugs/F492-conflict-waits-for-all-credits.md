@@ -5,12 +5,12 @@ Its 409 `invalid_state` came after 13 s, when the paused shard had resumed. The 
 
 ## Cause
 
-Some conflicts tell how a transfer has ended, such as an accept of another amount. A `Response.Problem` does not name its transfer in a field, so `SettlementDisclosure` holds every `invalid_state` until all credits of the shard have committed.
+Some conflicts tell how a transfer has ended, such as an accept of another amount. A `Response.Problem` did not name its transfer in a field, so `SettlementDisclosure` held every `invalid_state` until all credits of the shard had committed.
 
-## Possible fix
+## Fix
 
-Let the problems of `SagaDecisions` carry the payer and the sequence of their transfer, and wait only for that credit.
+The problems of `SagaDecisions` carry the payer and the sequence of their transfer, and wait only for that credit. No other problem waits: a refund's or a recall's follows a read of the original, which has waited.
 
-## Test
+## Tests
 
-`DisclosureScenarioTest.answersAConflictOfAnotherPayer` is expected to fail.
+`DisclosureScenarioTest.answersAConflictOfAnotherPayer` and `holdsAConflictThatRevealsTheCaptureOfAStalledCredit`.

@@ -22,7 +22,9 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.Principal;
@@ -61,7 +63,7 @@ class ApprovalTest {
     }
 
     @Test
-    void marksAStaleVerdictAsDefinitiveOnlyIfItsEpochHasEndedWithoutADecision() {
+    void marksAStaleVerdictAsDefinitiveOnlyIfItsEpochHasEndedWithoutItsDecision() {
         TransferId undecided =
                 cluster.runSaga(createRequest("undecided", PAYEE, 100, false)).id();
         TransferId approved =
@@ -76,8 +78,28 @@ class ApprovalTest {
         assertStaleEpoch(new SubmitVerdict(undecided, true, 3), false);
         assertStaleEpoch(new SubmitVerdict(approved, true, 1), false);
         assertStaleEpoch(new SubmitVerdict(declined, false, 1), false);
+        assertStaleEpoch(new SubmitVerdict(approved, false, 1), true);
+        assertStaleEpoch(new SubmitVerdict(declined, true, 1), true);
         cluster.runSaga(new SubmitVerdict(undecided, true, 2));
         assertStaleEpoch(new SubmitVerdict(undecided, true, 1), true);
+    }
+
+    @Test
+    void marksOnlyThePermanentRefusalsOfADecisionAsDefinitive() {
+        TransferId hold =
+                cluster.runSaga(createRequest("hold", PAYEE, 100, true)).id();
+        TransferId transfer =
+                cluster.runSaga(createRequest("transfer", PAYEE, 100, false)).id();
+        assertThat(cluster.submitRequest(new AcceptHold(hold, 0)))
+                .matches(early -> early.isProblem() && !early.isDefinitive());
+        cluster.runSaga(new SubmitVerdict(hold, true, 1));
+
+        assertThat(List.of(
+                        cluster.submitRequest(new AcceptHold(hold, 101)),
+                        cluster.submitRequest(bank, new RejectHold(hold)),
+                        cluster.submitRequest(new VoidHold(hold)),
+                        cluster.submitRequest(new AcceptHold(transfer, 0))))
+                .allMatch(Response::isDefinitive);
     }
 
     /** Checks the response as the forwarding node decodes it. */

@@ -15,6 +15,7 @@ import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Settlement;
@@ -27,11 +28,13 @@ import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +99,39 @@ class NetDebitCapTest {
         cluster.runSaga(new AcceptHold(captured.id(), 4_600));
         cluster.runSaga(new RejectHold(rejected.id(), null));
         fixture.assertExactHeadroom(2, 3_400);
+    }
+
+    @Test
+    void refusesAnUnknownCurrencyUnlessItsCapExists() {
+        List<Request> writes = List.of(
+                new PutCap("bank", "EUE", CAP),
+                new BookSettlement("bank", "key", "EUE", Settlement.NO_WINDOW, 5),
+                new PutCap("bank", "EUE", null));
+        writes.forEach(write ->
+                TestCluster.assertProblem(cluster.awaitResponse(Principal.OPERATOR, write), ErrorCode.INVALID_REQUEST));
+
+        cluster.changeSettings(new RegisterCurrency("EUE", true));
+        cluster.changeSettings(new PutCap("bank", "EUE", 1L));
+        cluster.changeSettings(new RegisterCurrency("EUE", false));
+        writes.forEach(write -> assertThat(
+                        cluster.awaitResponse(Principal.OPERATOR, write).isProblem())
+                .isFalse());
+    }
+
+    @Test
+    void countsItsAllowancesAndItsPoolInTheHeap() {
+        IntToLongFunction tableBytes = shard -> cluster.getOwner(shard).machine.estimateTableBytes();
+        long initialBytes = tableBytes.applyAsLong(FIRST_SHARD);
+        long initialPoolBytes = tableBytes.applyAsLong(CapFixture.POOL_SHARD);
+
+        fixture.putCap(CAP);
+
+        long allowanceBytes = tableBytes.applyAsLong(FIRST_SHARD) - initialBytes;
+        assertThat(allowanceBytes).isPositive();
+        assertThat(tableBytes.applyAsLong(CapFixture.POOL_SHARD) - initialPoolBytes)
+                .isGreaterThan(allowanceBytes);
+        fixture.putCap(null);
+        assertThat(tableBytes.applyAsLong(FIRST_SHARD)).isEqualTo(initialBytes);
     }
 
     @Test

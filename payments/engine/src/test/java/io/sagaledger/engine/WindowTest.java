@@ -324,6 +324,32 @@ class WindowTest {
         }
     }
 
+    @Test
+    void closesAndMarksTheWindowsThatEveryShardHasLost() {
+        TestCluster recovering = new GroupFixture(null, new TestCluster(5)).cluster;
+        var fixture = new WindowFixture(recovering);
+        fixture.closeWindow(1);
+        TestCluster.assertProblem(fixture.startClose(3).join(), ErrorCode.WINDOW_NOT_FOUND);
+        List<Runnable> rollbacks = IntStream.rangeClosed(0, CONTROL_SHARD)
+                .mapToObj(recovering::prepareRollback)
+                .toList();
+        IntStream.rangeClosed(2, 20).forEach(fixture::closeWindow);
+        rollbacks.forEach(Runnable::run);
+        reconcileWithAll(recovering, CONTROL_SHARD);
+        recovering.runSaga(createPayment(PAYERS[0], PAYEES[1], 7, false));
+        assertThat(fixture.listWindows()).hasSize(2);
+
+        TestCluster.assertProblem(fixture.startClose(2_000).join(), ErrorCode.WINDOW_NOT_FOUND);
+        assertThat(fixture.closeWindow(20).listPositions()).isEmpty();
+
+        assertThat(fixture.listWindows())
+                .hasSize(21)
+                .allMatch(window -> window.recovered() == (window.id() >= 2 && window.id() <= 20));
+        assertThat(fixture.exportTransfers(2)).hasSize(1);
+        IntStream.rangeClosed(1, 20).forEach(fixture::assertTotalsEqualExport);
+        TestCluster.assertProblem(fixture.startClose(22).join(), ErrorCode.WINDOW_NOT_FOUND);
+    }
+
     private static void reconcileWithAll(TestCluster cluster, int shard) {
         int[] peers = IntStream.rangeClosed(0, CONTROL_SHARD)
                 .filter(peer -> peer != shard)

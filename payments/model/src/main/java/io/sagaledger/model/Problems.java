@@ -1,5 +1,6 @@
 package io.sagaledger.model;
 
+import io.sagaledger.model.api.Field;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import java.time.Instant;
@@ -11,7 +12,7 @@ public final class Problems {
             new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "no transfer with this id is visible to the caller");
 
     public static final Response.Problem NOT_PAYEE = new Response.Problem(
-            ErrorCode.FORBIDDEN, "only the payee's participant may accept, reject or refund a transfer");
+            ErrorCode.FORBIDDEN, "only the payee's participant may accept, reject or refund a transfer", null, true);
 
     public static final Response.Problem NOT_PAYER =
             new Response.Problem(ErrorCode.FORBIDDEN, "only the payer's participant may recall a transfer");
@@ -35,6 +36,13 @@ public final class Problems {
 
     public static Response.Problem createParticipantNotFound(String name) {
         return new Response.Problem(ErrorCode.PARTICIPANT_NOT_FOUND, "participant=" + name + " does not exist");
+    }
+
+    public static Response.Problem createUnknownCurrency(String currency) {
+        return Response.Problem.ofInvalidField(
+                Field.CURRENCY.getName(),
+                "currency=%s is neither an ISO 4217 code nor registered by the operator; see GET /v1/currencies"
+                        .formatted(currency));
     }
 
     public static Response.Problem createTokenRevoked(Principal principal) {

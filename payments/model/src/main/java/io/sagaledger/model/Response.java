@@ -30,8 +30,29 @@ public sealed interface Response extends MachineResponse, View {
      *
      * @param field the invalid field of the public request
      * @param definitive whether the shard has found that no attempt of the request had or can have an effect
+     * @param subject the transfer whose settlement the refusal can reveal
      */
-    record Problem(ErrorCode code, String detail, @Nullable String field, boolean definitive) implements Response {
+    record Problem(
+            ErrorCode code,
+            String detail,
+            @Nullable String field,
+            boolean definitive,
+            @Nullable Subject subject) implements Response {
+        public record Subject(long payer, long sequence) {
+            void writeTo(ByteWriter writer) {
+                writer.writeVarLong(payer);
+                writer.writeVarLong(sequence);
+            }
+
+            static Subject readFrom(ByteReader reader) {
+                return new Subject(reader.readVarLong(), reader.readVarLong());
+            }
+        }
+
+        public Problem(ErrorCode code, String detail, @Nullable String field, boolean definitive) {
+            this(code, detail, field, definitive, null);
+        }
+
         public Problem(ErrorCode code, String detail, @Nullable String field) {
             this(code, detail, field, false);
         }

@@ -112,8 +112,11 @@ public final class ResponseCodec {
                 writer.writeCode(value.code());
                 writer.writeString(value.detail());
                 writer.writeNullableString(value.field());
-                if (value.definitive()) {
-                    writer.writeBoolean(true);
+                if (value.definitive() || value.subject() != null) {
+                    writer.writeBoolean(value.definitive());
+                }
+                if (value.subject() != null) {
+                    value.subject().writeTo(writer);
                 }
             }
             case Response.EntryPage value -> {
@@ -271,7 +274,8 @@ public final class ResponseCodec {
                         reader.readCode(ErrorCode.CODES),
                         reader.readString(),
                         reader.readNullableString(),
-                        reader.hasRemaining() && reader.readBoolean());
+                        reader.hasRemaining() && reader.readBoolean(),
+                        reader.hasRemaining() ? Response.Problem.Subject.readFrom(reader) : null);
             case ENTRY_PAGE ->
                 new Response.EntryPage(
                         reader.readList(AccountEntry::readFrom), reader.readVarLong(), reader.readBoolean());

@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
@@ -45,8 +44,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The payer's shard is on the first node of each site, and the payee's on the second. Site 1 owns the former, and site 5 the latter. */
 class DisclosureScenarioTest {
@@ -158,14 +155,29 @@ class DisclosureScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F492", withExceptions = MultipleFailuresError.class)
     void answersAConflictOfAnotherPayer() {
         CreateTransfer hold = scenario.createHold(scenario.createAccount(0), scenario.createAccount(1), 7, 25_000);
         TransferId id = scenario.executeTransfer("s1n1", hold).id();
 
         Operation decision = submitBehindStalledCredit(new VoidHold(id));
 
-        assertAll(() -> assertThat(decision.isDone()).isTrue());
+        assertThat(decision.hasError(ErrorCode.INVALID_STATE)).isTrue();
+    }
+
+    @Test
+    void holdsAConflictThatRevealsTheCaptureOfAStalledCredit() {
+        CreateTransfer hold = attestPayee(scenario.createHold(payer, payee, 7, 25_000));
+        TransferId id = scenario.executeTransfer("s1n1", hold).id();
+        Runnable resume = stopPayeeShard();
+        scenario.submitRequest("s1n1", new AcceptHold(id, 5));
+        scenario.runFor(500 * MILLISECOND);
+
+        Operation conflict = scenario.submitRequest("s2n1", new AcceptHold(id, 6));
+        scenario.runFor(SECOND);
+
+        assertThat(conflict.isDone()).isFalse();
+        resume.run();
+        assertThat(scenario.awaitError(conflict)).isEqualTo(ErrorCode.INVALID_STATE);
     }
 
     @Test

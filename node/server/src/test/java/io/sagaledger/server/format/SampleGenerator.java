@@ -139,7 +139,7 @@ public enum SampleGenerator {
             // Release 0.4.0 has no such component in an accept, and the samples keep its bytes.
             return null;
         }
-        if (path.equals(".announcement") || path.endsWith(".recalled")) {
+        if (path.equals(".announcement") || path.endsWith(".recalled") || path.equals(".subject")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return null;
         }

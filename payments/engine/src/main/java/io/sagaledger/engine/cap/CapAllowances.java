@@ -36,6 +36,10 @@ public final class CapAllowances {
         this.isRecovering = isRecovering;
     }
 
+    int getCount() {
+        return allowancesByCapId.size();
+    }
+
     public boolean isEmpty() {
         return allowancesByCapId.isEmpty();
     }

@@ -35,6 +35,10 @@ public final class CapPools {
         }
     }
 
+    int getCount() {
+        return poolsByCapId.size();
+    }
+
     private CapPool createPool(long capId) {
         return new CapPool(context, outbox, isRecovering, capId, settlements.getSettledAmount(capId));
     }

@@ -16,6 +16,11 @@ import java.util.function.BooleanSupplier;
 
 /** One shard's state of the net debit caps. It follows the caps in the settings, and the recoveries of the shard's channels. */
 public final class NetDebitCaps {
+    // These are part of the feature level, because they decide which writes are refused.
+    private static final int ALLOWANCE_BYTES = 200;
+    private static final int POOL_BYTES = 300;
+    private static final int POOL_BYTES_PER_SHARD = 2 * Long.BYTES;
+
     public final CapOutbox outbox;
     public final CapAllowances allowances;
     public final CapPools pools;
@@ -31,6 +36,14 @@ public final class NetDebitCaps {
         allowances = new CapAllowances(outbox, isRecovering);
         settlements = new SettlementTable(context, space);
         pools = new CapPools(context, outbox, isRecovering, settlements);
+    }
+
+    /** Returns the heap of this shard's allowances, with their caps in its settings, and of its pools. */
+    public long estimateBytes() {
+        return (long) allowances.getCount() * ALLOWANCE_BYTES
+                + (long) pools.getCount()
+                        * (POOL_BYTES
+                                + POOL_BYTES_PER_SHARD * context.getSharding().shardCount());
     }
 
     /** Returns whether the present command has left messages to this shard, or allowances that are due. */

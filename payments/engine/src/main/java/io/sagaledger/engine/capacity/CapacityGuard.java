@@ -2,6 +2,7 @@ package io.sagaledger.engine.capacity;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.cap.NetDebitCaps;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.saga.SagaTable;
@@ -82,6 +83,7 @@ public final class CapacityGuard {
     private final GroupTable groups;
     private final RefundCounters refunds;
     private final OutcomeNotices notices;
+    private final NetDebitCaps caps;
     private final AliasTable aliases;
     private final HeapReserve accountReserve;
     private final HeapReserve sagaReserve;
@@ -99,7 +101,9 @@ public final class CapacityGuard {
             GroupTable groups,
             RefundCounters refunds,
             OutcomeNotices notices,
+            NetDebitCaps caps,
             AliasTable aliases) {
+        this.caps = caps;
         this.context = context;
         this.ledger = ledger;
         this.sagas = sagas;
@@ -418,6 +422,7 @@ public final class CapacityGuard {
                         * POSITION_BYTES
                 + (context.getRules().ordersAccounts() ? ledger.getParticipantIndexBytes() : 0)
                 + aliases.getAllocatedBytes()
+                + caps.estimateBytes()
                 + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

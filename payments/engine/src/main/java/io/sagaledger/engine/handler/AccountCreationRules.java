@@ -3,9 +3,9 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdRange;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
@@ -24,10 +24,7 @@ final class AccountCreationRules {
         }
         Settings settings = state.settings.getSettings();
         if (state.context.getRules().checksCurrencies() && !settings.isKnownCurrency(request.currency())) {
-            return Response.Problem.ofInvalidField(
-                    Field.CURRENCY.getName(),
-                    "currency=%s is neither an ISO 4217 code nor registered by the operator; see GET /v1/currencies"
-                            .formatted(request.currency()));
+            return Problems.createUnknownCurrency(request.currency());
         }
         return settings.idRanges().isEmpty() ? null : checkId(settings, ownerId, request.account());
     }

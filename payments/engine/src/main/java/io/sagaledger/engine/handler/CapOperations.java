@@ -16,6 +16,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.cap.GetExposures;
 import io.sagaledger.model.operation.cap.ListSettlements;
+import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineResponse;
 import java.util.List;
@@ -76,6 +77,11 @@ public record CapOperations(MachineState state) {
     }
 
     private Response.@Nullable Problem validateSettlement(BookSettlement request, int participantId) {
+        Response.Problem problem =
+                PutCap.checkCurrency(state.settings.getSettings(), participantId, request.currency());
+        if (problem != null) {
+            return problem;
+        }
         int openWindow = state.context.getWindows().getOpenWindow();
         if (request.window() > openWindow) {
             return Response.Problem.ofInvalidField(

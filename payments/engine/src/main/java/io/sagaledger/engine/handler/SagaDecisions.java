@@ -187,7 +187,7 @@ final class SagaDecisions {
                                 ErrorCode.STALE_EPOCH,
                                 "epoch=" + request.epoch() + " is not the current epoch " + currentEpoch,
                                 null,
-                                hasEpochEndedUndecided(request, transfer, currentEpoch))
+                                hasEpochEndedWithoutEffect(request, transfer, currentEpoch))
                         : null;
             }
             return transfer.isVisibleTo(principal)
@@ -232,10 +232,13 @@ final class SagaDecisions {
         return TransferResults.awaitState(context, caller, saga, ~TransferState.APPROVING.getBit());
     }
 
-    /** A verdict that takes effect records its step with its own epoch, unless the step was recorded earlier. */
-    private static boolean hasEpochEndedUndecided(SubmitVerdict verdict, TransferRecord transfer, long currentEpoch) {
+    /** A verdict that takes effect records its step with its own epoch and outcome, unless the step was recorded earlier. */
+    private static boolean hasEpochEndedWithoutEffect(
+            SubmitVerdict verdict, TransferRecord transfer, long currentEpoch) {
         Stamp decision = transfer.findStep(verdict.role().getStep());
-        return verdict.epoch() < currentEpoch && (decision == null || decision.epoch() > verdict.epoch());
+        boolean declined = transfer.getReason() == verdict.role().getDeclineReason();
+        return verdict.epoch() < currentEpoch
+                && (decision == null || decision.epoch() > verdict.epoch() || declined == verdict.approved());
     }
 
     private static boolean maySubmitVerdict(Principal principal, ApprovalRole role, TransferRecord transfer) {
@@ -280,7 +283,10 @@ final class SagaDecisions {
             return createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold or a recall");
         }
         if (transfer.getState() == TransferState.APPROVING) {
-            return createProblem(ErrorCode.INVALID_STATE, transfer, "has state=approving, expected held");
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "transfer id=%s has state=approving, expected held"
+                            .formatted(transfer.getId().toApiString()));
         }
         return payeeKnown || principal.isOperator()
                 ? null
@@ -301,13 +307,15 @@ final class SagaDecisions {
 
     private static Response.@Nullable Problem validateAmount(TransferRecord hold, AcceptHold request) {
         if (request.amount() > hold.getAmount()) {
-            return Response.Problem.ofInvalidField(
-                    Field.AMOUNT.getName(),
+            return new Response.Problem(
+                    ErrorCode.INVALID_REQUEST,
                     "amount=%d exceeds the %s amount %d"
                             .formatted(
                                     request.amount(),
                                     hold.getKind() == TransferKind.RECALL ? "recalled" : "held",
-                                    hold.getAmount()));
+                                    hold.getAmount()),
+                    Field.AMOUNT.getName(),
+                    true);
         }
         return null;
     }
@@ -315,13 +323,10 @@ final class SagaDecisions {
     private static Response.@Nullable Problem findOtherCapture(TransferRecord hold, AcceptHold request) {
         long amount = getAcceptedAmount(hold, request);
         if (hold.getCapturedAmount() != 0 && hold.getCapturedAmount() != amount) {
-            // A hold is accepted once, so no interrupted attempt of this request has had an effect either.
-            return new Response.Problem(
+            return createProblem(
                     ErrorCode.INVALID_STATE,
-                    "transfer id=%s was accepted with captured_amount=%d, not amount=%d"
-                            .formatted(hold.getId().toApiString(), hold.getCapturedAmount(), amount),
-                    null,
-                    true);
+                    hold,
+                    "was accepted with captured_amount=%d, not amount=%d".formatted(hold.getCapturedAmount(), amount));
         }
         return null;
     }
@@ -330,7 +335,13 @@ final class SagaDecisions {
         return request.amount() == 0 ? hold.getAmount() : request.amount();
     }
 
+    /** Creates the refusal for a {@code condition} that never changes, so that it also holds for an interrupted attempt. */
     private static Response.Problem createProblem(ErrorCode code, TransferRecord transfer, String condition) {
-        return new Response.Problem(code, "transfer id=" + transfer.getId().toApiString() + " " + condition);
+        return new Response.Problem(
+                code,
+                "transfer id=" + transfer.getId().toApiString() + " " + condition,
+                null,
+                true,
+                new Response.Problem.Subject(transfer.getPayer(), transfer.getSequence()));
     }
 }

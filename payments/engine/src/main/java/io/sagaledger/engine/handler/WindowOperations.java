@@ -23,21 +23,29 @@ record WindowOperations(MachineState state) {
     /** Each takes the memory of its totals on every replica. */
     private static final int MAX_CLOSING_COUNT = 16;
 
+    /** Bounds the empty windows that a mistyped id creates. */
+    private static final int MAX_LOST_COUNT = 1_024;
+
     ApplyResult closeWindow(Caller caller, CloseWindow request) {
         WindowRegistry registry = state.windowRegistry;
         int window = request.window();
-        if (window > registry.getOpenWindow()) {
+        // No surviving replica may know the lost windows, but the operator, who has closed them, does.
+        int maxLostCount = registry.describeWindow(registry.getOpenWindow()).recovered() ? MAX_LOST_COUNT : 0;
+        if (window > registry.getOpenWindow() + maxLostCount) {
             return new ApplyResult.Ready(createWindowNotFound(window));
         }
         if (window <= registry.getClosedWindow()) {
             return new ApplyResult.Ready(new Response.Window(registry.describeWindow(window)));
         }
-        if (window == registry.getOpenWindow()) {
-            if (window - registry.getClosedWindow() > MAX_CLOSING_COUNT) {
+        if (window >= registry.getOpenWindow()) {
+            if (registry.getOpenWindow() - registry.getClosedWindow() > MAX_CLOSING_COUNT) {
                 return new ApplyResult.Ready(new Response.Problem(
                         ErrorCode.INVALID_STATE,
                         "%d windows from window=%d on are still closing, because a shard is unavailable"
                                 .formatted(MAX_CLOSING_COUNT, registry.getClosedWindow() + 1)));
+            }
+            if (window > registry.getOpenWindow()) {
+                registry.openLostWindows(window);
             }
             registry.openNextWindow();
         }

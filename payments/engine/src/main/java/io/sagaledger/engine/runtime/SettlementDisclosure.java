@@ -8,7 +8,6 @@ import io.sagaledger.model.AccountResponseRow;
 import io.sagaledger.model.AliasAttestationRow;
 import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.ClaimResponseRow;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
 import io.sagaledger.model.Request;
@@ -61,8 +60,12 @@ enum SettlementDisclosure implements DisclosureRules {
                 credits.addBeforeOffset(page.transfers().isEmpty() ? 0 : page.nextOffset());
             case Response.ExportPage page -> addExportedRecords(page, credits);
             case Response.WithBranches wrapper -> addImpliedMessages(read, wrapper.result(), credits);
-            // Only a conflict with the state of a transfer tells how that has ended.
-            case Response.Problem problem when problem.code() != ErrorCode.INVALID_STATE -> {}
+            case Response.Problem problem -> {
+                Response.Problem.Subject subject = problem.subject();
+                if (subject != null) {
+                    credits.addOperation(subject.payer(), subject.sequence());
+                }
+            }
             case Response.Attestation _,
                     Response.AliasAttestation _,
                     Response.Alias _,

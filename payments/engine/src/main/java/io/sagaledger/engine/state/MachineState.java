@@ -131,7 +131,7 @@ public final class MachineState {
         legs = new LegTracker(context, groups, groupOutbox, awaitedPeers);
         collectedFees = new CollectedFees(context);
         aliases = new AliasTable(context);
-        capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices, aliases);
+        capacity = new CapacityGuard(context, settings, ledger, sagas, groups, refunds, notices, caps, aliases);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas.getUsage(), groups, aliases);
         quotaPools = new QuotaPools(context, settings);
         recentUpdates = new RecentUpdates(context);

@@ -24,7 +24,7 @@ public final class SurvivingCredits {
         return transfer.debitMissing()
                 && transfer.payee() == saga.getPayee()
                 && transfer.currency().equals(saga.getCurrency())
-                && (saga.getKind() == TransferKind.HOLD || saga.getPayableAmount() == 0
+                && ((saga.getKind() == TransferKind.HOLD || saga.getPayableAmount() == 0)
                         ? transfer.amount() <= saga.getAmount()
                         : transfer.amount() == saga.getPayableAmount())
                 && (context.getRules().repairsLosses()

@@ -70,6 +70,14 @@ public final class WindowRegistry {
         context.broadcastMessage(createProgress());
     }
 
+    /** Opens and marks the windows through {@code lastWindow}, whose ids were used before a restore or a forced recovery. */
+    public void openLostWindows(int lastWindow) {
+        recoveredWindows.set(getOpenWindow(), lastWindow + 1);
+        while (getOpenWindow() < lastWindow) {
+            openedMillis.add(context.getTimeMillis());
+        }
+    }
+
     public Message.WindowProgress createProgress() {
         return new Message.WindowProgress(getOpenWindow(), 0, 0, 0);
     }
@@ -77,10 +85,7 @@ public final class WindowRegistry {
     public void applyProgress(int shard, Message.WindowProgress progress) {
         if (progress.openWindow() > getOpenWindow()) {
             // A forced recovery has removed these windows from this shard.
-            recoveredWindows.set(getOpenWindow(), progress.openWindow() + 1);
-            while (getOpenWindow() < progress.openWindow()) {
-                openedMillis.add(context.getTimeMillis());
-            }
+            openLostWindows(progress.openWindow());
             context.broadcastMessage(createProgress());
         }
         if (progress.firstRecoveredWindow() != 0) {

@@ -69,7 +69,17 @@ public record PutCap(String name, String currency, @Nullable Long amount)
 
     @Override
     public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
-        return settings.participants().containsKey(name) ? null : Problems.createParticipantNotFound(name);
+        return settings.participants().containsKey(name)
+                ? checkCurrency(settings, settings.getParticipant(name).id(), currency)
+                : Problems.createParticipantNotFound(name);
+    }
+
+    /** Returns why the participant can have no cap and no settlement in {@code currency}, or null. A cap outlasts its currency's registration. */
+    public static Response.@Nullable Problem checkCurrency(Settings settings, int participantId, String currency) {
+        return settings.isKnownCurrency(currency)
+                        || settings.caps().containsKey(NetDebitCap.toId(participantId, currency))
+                ? null
+                : Problems.createUnknownCurrency(currency);
     }
 
     /** The same amount keeps its version, so that a repeated write starts no recount. */
