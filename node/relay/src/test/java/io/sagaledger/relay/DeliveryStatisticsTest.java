@@ -22,6 +22,7 @@ class DeliveryStatisticsTest {
     @Test
     void countsEachDeliveredLineByItsOutcomeAndTheTimesOfRealVerdicts() {
         cluster.addPushParticipant(BANK);
+        cluster.addRecallNotice(0, BANK, EndpointBatch.MergeGroup.NEW);
         cluster.sendRequest(0, BANK);
         sendNotice(null, null, 250);
         sendNotice(Reason.PAYEE_DECLINED, "AC04", 5_001);
