@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.engine.history.EventQuery;
+import io.sagaledger.engine.history.RecentEventIndex;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Response;
@@ -109,6 +110,43 @@ class EventPageTest {
     }
 
     @Test
+    void replaysWhatAFeedHasScannedWithoutScanningItAgain() {
+        Principal rare = cluster.createParticipant("rare", null);
+        long rareAccount = TestCluster.findAccountId(1, PAYEE + 1);
+        cluster.createAccount(rareAccount, "rare", 0);
+        long startOffset = findOffset(cluster.getTimeMillis() + 1);
+        List<Response.Transfer> expected = new ArrayList<>();
+        for (int index = 0; index < 60; index++) {
+            Response.Transfer transfer = cluster.runSaga(
+                    createRequest("key-" + index, index % 10 == 0 ? rareAccount : PAYEE, 1, index == 20));
+            if (index % 10 == 0) {
+                expected.add(transfer);
+            }
+            if (index == 44) {
+                cluster.submitRequest(ListEvents.createSharedRead(
+                        0, startOffset, 256, true, EventSubscribers.ofParticipant(99, false)));
+            }
+        }
+
+        for (int limit : List.of(1, 2, 5, 256)) {
+            List<Response.Transfer> events = new ArrayList<>();
+            int scannedCount = 0;
+            var page = Response.EventPage.createEmpty(startOffset);
+            do {
+                page = (Response.EventPage)
+                        cluster.submitRequest(rare, new ListEvents(0, page.nextOffset(), limit, true, true));
+                events.addAll(page.transfers());
+                scannedCount += page.scannedCount();
+            } while (page.hasMore());
+
+            assertThat(events).isEqualTo(expected);
+            assertThat(scannedCount)
+                    .as("the five indexed events, and 15 transfers with their entries")
+                    .isLessThanOrEqualTo(5 + 15 * 4);
+        }
+    }
+
+    @Test
     void resumesAtTheOffsetOfEachEvent() {
         for (int index = 0; index < 4; index++) {
             cluster.runSaga(createRequest("key-" + index, PAYEE, 1, index % 2 == 0));
@@ -135,7 +173,7 @@ class EventPageTest {
                 ListEvents.createEndQuery(0),
                 ListEvents.createTimeQuery(0, cluster.getTimeMillis()))) {
             var page = (Response.EventPage)
-                    owner.resolveResult(EventQuery.readPage(read, Principal.OPERATOR, publishedOffset, _ -> null))
+                    owner.resolveResult(EventQuery.readPage(read, Principal.OPERATOR, publishedOffset, createSource()))
                             .join();
 
             assertThat(page.nextOffset()).isEqualTo(publishedOffset);
@@ -148,7 +186,7 @@ class EventPageTest {
     void sharedReadDoesNotQueueBehindTheOperatorsOtherReads() {
         var read = ListEvents.createSharedRead(0, 0, 256, false, EventSubscribers.ofParticipant(1, false));
 
-        assertThat(EventQuery.readPage(read, Principal.OPERATOR, 100, _ -> null))
+        assertThat(EventQuery.readPage(read, Principal.OPERATOR, 100, createSource()))
                 .isInstanceOf(ApplyResult.Deferred.class);
     }
 
@@ -205,5 +243,9 @@ class EventPageTest {
             events.addAll(page.transfers());
         } while (page.hasMore());
         return events;
+    }
+
+    private static EventQuery.Source createSource() {
+        return new EventQuery.Source(new RecentEventIndex(), 0, _ -> null);
     }
 }

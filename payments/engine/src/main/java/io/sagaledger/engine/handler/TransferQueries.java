@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.EventQuery;
 import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.RecentEventIndex;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.reconciliation.RefundOriginals;
@@ -36,6 +37,7 @@ final class TransferQueries {
     private final MachineState state;
     private final HistoryAppender history;
     private final KeyLookup keys;
+    private final RecentEventIndex recentEvents = new RecentEventIndex();
 
     TransferQueries(MachineState state, HistoryAppender history, KeyLookup keys) {
         this.state = state;
@@ -117,7 +119,11 @@ final class TransferQueries {
     }
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
-        return EventQuery.readPage(request, caller.principal(), getPublishedOffset(request), state.sagas::findById);
+        return EventQuery.readPage(
+                request,
+                caller.principal(),
+                getPublishedOffset(request),
+                new EventQuery.Source(recentEvents, state.context.getTimeMillis(), state.sagas::findById));
     }
 
     /** A page ends before the first settlement for which it would have to wait. A query for a position reveals no event, and sees the whole history. */

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.history;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
@@ -21,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of events. It scans the history, decodes only the rows whose participant columns its subscribers select, and then
+ * Reads one page of events. It scans the history, or the {@link RecentEventIndex} as far as that reaches, decodes only the rows whose participant columns its subscribers select, and then
  * completes each {@link HoldNotice} from the saga, or from the terminal record if the saga has ended. Its stages run one after another,
  * on a read thread and on the apply thread.
  */
@@ -35,41 +36,40 @@ public final class EventQuery {
             Response.@Nullable Transfer outcome,
             @Nullable HoldNotice notice) {}
 
+    /** What a query needs of its replica. {@code sagaFinder} is called only on the apply thread. */
+    public record Source(
+            RecentEventIndex index, long timeMillis, Function<TransferId, @Nullable TransferRecord> sagaFinder) {}
+
     private final ListEvents request;
     private final EventSubscribers subscribers;
     private final long endOffset;
     private final long maxMetadataBytes;
-    private final Function<TransferId, @Nullable TransferRecord> sagaFinder;
+    private final Source source;
     private final List<Candidate> candidates = new ArrayList<>();
     private final Map<TransferId, Response.Transfer> openHoldsById = new HashMap<>();
+    /** Null unless the scan extends the index. */
+    private @Nullable LongArrayList scannedEvents;
+
     private long scanEndOffset;
     private int scannedCount;
     private long outcomeMetadataBytes;
 
-    private EventQuery(
-            ListEvents request,
-            EventSubscribers subscribers,
-            long endOffset,
-            Function<TransferId, @Nullable TransferRecord> sagaFinder) {
+    private EventQuery(ListEvents request, EventSubscribers subscribers, long endOffset, Source source) {
         this.request = request;
         this.subscribers = subscribers;
         this.endOffset = endOffset;
-        this.sagaFinder = sagaFinder;
+        this.source = source;
         maxMetadataBytes = (long) request.limit() * Response.EventPage.METADATA_BYTES_PER_TRANSFER;
     }
 
     /**
      * Answers {@code request} as if the history ended at {@code publishedOffset}, which is a record boundary: no event or position
-     * beyond it leaves the replica. {@code sagaFinder} is called only on the apply thread.
+     * beyond it leaves the replica.
      */
-    public static ApplyResult readPage(
-            ListEvents request,
-            Principal caller,
-            long publishedOffset,
-            Function<TransferId, @Nullable TransferRecord> sagaFinder) {
+    public static ApplyResult readPage(ListEvents request, Principal caller, long publishedOffset, Source source) {
         if (request.offset() == ListEvents.END_OF_HISTORY) {
             var positionQuery = new ListEvents(request.shard(), publishedOffset, 0, request.confirmed());
-            return readPage(positionQuery, caller, publishedOffset, sagaFinder);
+            return readPage(positionQuery, caller, publishedOffset, source);
         }
         // A cursor from a replica that is further ahead must not move backwards, and a poll at the end needs no
         // checksum.
@@ -81,11 +81,11 @@ public final class EventQuery {
         }
         if (request.subscribers() != null && caller.isOperator()) {
             // All streams of a node wait for this read, so it must not queue behind the operator's exports.
-            return new EventQuery(request, request.subscribers(), publishedOffset, sagaFinder).deferScan();
+            return new EventQuery(request, request.subscribers(), publishedOffset, source).deferScan();
         }
         var subscribers = EventSubscribers.ofParticipant(caller.participantId(), request.includesHolds());
         return new ApplyResult.BulkRead(
-                caller.participantId(), new EventQuery(request, subscribers, publishedOffset, sagaFinder).deferScan());
+                caller.participantId(), new EventQuery(request, subscribers, publishedOffset, source).deferScan());
     }
 
     private ApplyResult.Deferred deferScan() {
@@ -107,13 +107,9 @@ public final class EventQuery {
             startOffset = Math.min(endOffset, TimeSearch.findOffsetAfterEarlierRecords(history, request.fromMillis()));
         }
         try {
-            scanEndOffset = history.scanRecords(startOffset, request.limit() == 0 ? 0 : endOffset, record -> {
-                addIfSelected(record);
-                return ++scannedCount < MAX_SCANNED_COUNT
-                        && candidates.size() < request.limit()
-                        && outcomeMetadataBytes < maxMetadataBytes
-                        && !history.isReadBudgetExhausted();
-            });
+            scanEndOffset = request.limit() == 0
+                    ? history.scanRecords(startOffset, 0, _ -> false)
+                    : readRecords(history, startOffset);
         } catch (MalformedDataException _) {
             return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
         }
@@ -125,13 +121,71 @@ public final class EventQuery {
                 : new ApplyResult.GenerationRead(_ -> findOpenHolds());
     }
 
+    /** Returns like {@link HistoryReader#scanRecords}. */
+    private long readRecords(HistoryReader history, long startOffset) {
+        scannedEvents = null;
+        RecentEventIndex.Candidates indexed = startOffset == 0
+                ? null
+                : source.index().findCandidates(startOffset, endOffset, subscribers, request.limit());
+        if (indexed == null) {
+            return scanRecords(history, startOffset);
+        }
+        // An empty scan checks the offset, which can be a client's.
+        long offset = history.scanRecords(startOffset, 0, _ -> false);
+        for (int index = 0; index < indexed.offsets().size(); index++) {
+            if (offset == HistoryReader.DROPPED || !hasRoom(history)) {
+                return offset;
+            }
+            offset = history.scanRecords(indexed.offsets().get(index), endOffset, record -> {
+                addIfSelected(record);
+                return false;
+            });
+        }
+        if (offset == HistoryReader.DROPPED) {
+            return offset;
+        }
+        boolean hasMoreCandidates = indexed.offsets().size() == request.limit();
+        return hasMoreCandidates || !hasRoom(history) ? indexed.endOffset() : scanRecords(history, indexed.endOffset());
+    }
+
+    private long scanRecords(HistoryReader history, long startOffset) {
+        LongArrayList events = request.subscribers() == null || startOffset == 0 ? null : new LongArrayList();
+        scannedEvents = events;
+        long nextOffset = history.scanRecords(startOffset, endOffset, record -> {
+            addIfSelected(record);
+            return hasRoom(history);
+        });
+        if (events != null && nextOffset != HistoryReader.DROPPED) {
+            source.index().addScan(startOffset, nextOffset, events, source.timeMillis());
+        }
+        return nextOffset;
+    }
+
+    private boolean hasRoom(HistoryReader history) {
+        return scannedCount == 0
+                || (scannedCount < MAX_SCANNED_COUNT
+                        && candidates.size() < request.limit()
+                        && outcomeMetadataBytes < maxMetadataBytes
+                        && !history.isReadBudgetExhausted());
+    }
+
+    private void indexEvent(HistoryReader.ScannedRecord record, long parties) {
+        if (scannedEvents != null) {
+            scannedEvents.add(record.getOffset(), parties);
+        }
+    }
+
     private void addIfSelected(HistoryReader.ScannedRecord record) {
+        scannedCount++;
         int rowType = record.getRowType();
         if (StoredTransferRow.isTransfer(rowType)) {
-            if (StoredTransferRow.isSelected(record, subscribers)) {
+            long parties = StoredTransferRow.readParties(record);
+            indexEvent(record, parties);
+            if (RecentEventIndex.maySelect(subscribers, parties)) {
                 addOutcome(record.getOffset(), record.readRecord());
             }
         } else if (rowType == HoldNotice.ROW_TYPE) {
+            indexEvent(record, RecentEventIndex.UNKNOWN_PARTIES);
             if (HoldNotice.isSelected(record, subscribers)) {
                 HoldNotice notice =
                         HoldNotice.readRow(request.shard(), record.readRecord().row());
@@ -139,6 +193,7 @@ public final class EventQuery {
             }
         } else if (rowType == HistoryRecord.NO_ROW && record.isIndexed()) {
             // The transfers of feature levels 1 and 2 have no columns.
+            indexEvent(record, RecentEventIndex.UNKNOWN_PARTIES);
             HistoryRecord stored = record.readRecord();
             if (TransferRecords.isTransfer(stored)) {
                 addOutcome(record.getOffset(), stored);
@@ -160,7 +215,7 @@ public final class EventQuery {
         for (Candidate candidate : candidates) {
             TransferRecord saga = candidate.notice() == null
                     ? null
-                    : sagaFinder.apply(candidate.notice().id());
+                    : source.sagaFinder().apply(candidate.notice().id());
             if (saga != null) {
                 openHoldsById.put(saga.getId(), saga.toResponse());
             }

@@ -5,7 +5,6 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.StepStamps;
-import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyHashPredictor;
 
@@ -50,10 +49,10 @@ public final class StoredTransferRow {
         return (rowType & TRANSFER_FLAG) != 0;
     }
 
-    /** Returns whether {@code subscribers} select the transfer in {@code record}, of which it reads three columns. */
-    static boolean isSelected(HistoryReader.ScannedRecord record, EventSubscribers subscribers) {
+    /** Returns the {@link RecentEventIndex#packParties} of the transfer in {@code record}, of which it reads three columns. */
+    static long readParties(HistoryReader.ScannedRecord record) {
         int start = getStampsEnd(getStampCount(record.readColumn(STAMP_NUMBERS)));
-        return subscribers.selectsOutcome((int) record.readColumn(start + PAYER_PARTICIPANT_INDEX), (int)
+        return RecentEventIndex.packParties((int) record.readColumn(start + PAYER_PARTICIPANT_INDEX), (int)
                 record.readColumn(start + PAYEE_PARTICIPANT_INDEX));
     }
 
