@@ -22,7 +22,7 @@ public final class OpenBlock {
     /** For each record, the index of its first column in {@code values}, and above that of its content in {@code contents}. */
     private final long[] starts = new long[MAX_RECORD_COUNT];
 
-    private final ByteWriter contents = new ByteWriter();
+    private final ByteWriter contents;
     private int valueCount;
     private int size;
 
@@ -61,13 +61,14 @@ public final class OpenBlock {
         }
     }
 
-    private OpenBlock(int valueCapacity) {
+    private OpenBlock(int valueCapacity, int contentCapacity) {
         values = new long[valueCapacity];
+        contents = new ByteWriter(contentCapacity);
     }
 
     /** Returns the block for which {@link #toByteArray} gave {@code bytes}. */
     public static OpenBlock fromByteArray(byte[] bytes) {
-        OpenBlock block = new OpenBlock(0);
+        OpenBlock block = new OpenBlock(0, 0);
         if (bytes.length > 0) {
             StoredBlock stored = StoredBlock.open(bytes);
             for (int index = 0; index < stored.size(); index++) {
@@ -89,9 +90,9 @@ public final class OpenBlock {
         return size == 0 ? new byte[0] : encoder.encodeBlock(getPrefix()).toByteArray();
     }
 
-    /** Returns an empty block that shares no memory with this one. */
+    /** Returns an empty block that shares no memory with this one, and has room for slightly more records. */
     public OpenBlock createSuccessor() {
-        return new OpenBlock(values.length);
+        return new OpenBlock(valueCount * 9 / 8, contents.size() * 9 / 8);
     }
 
     public int size() {
@@ -104,11 +105,6 @@ public final class OpenBlock {
 
     public Prefix getPrefix() {
         return new Prefix(values, starts, contents.getArray(), size);
-    }
-
-    /** Returns the records in arrays of their own. */
-    public Prefix copyRecords() {
-        return new Prefix(Arrays.copyOf(values, valueCount), Arrays.copyOf(starts, size), contents.toByteArray(), size);
     }
 
     public void addRecord(

@@ -238,8 +238,7 @@ public final class HistoryLog {
         frameHeader.writeRaw(Frame.BLOCK_MARKER, 0, Frame.BLOCK_MARKER.length);
         frameHeader.writeVarLong(block.size());
         long offset = appendFrame(block);
-        tailFrames.addBlock(offset, getStreamEndOffset(), openBlock, timeMillis);
-        if (openBlockShared) {
+        if (tailFrames.tryAddBlock(offset, getStreamEndOffset(), openBlock, timeMillis) || openBlockShared) {
             openBlock = openBlock.createSuccessor();
             openBlockShared = false;
         } else {

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Unencoded copies of the newest stored blocks, while readers follow the end of the history. Every node of the site scans those records
+ * The newest stored blocks in their unencoded form, while readers follow the end of the history. Every node of the site scans those records
  * for its event streams, and would otherwise read and decode each block again. Belongs to the worker thread.
  */
 final class TailFrames {
@@ -38,18 +38,19 @@ final class TailFrames {
         remainingSeconds = distanceBytes <= MAX_FOLLOWER_DISTANCE_BYTES ? FOLLOWER_TIMEOUT_SECONDS : remainingSeconds;
     }
 
-    /** Copies {@code records}, which have been stored from {@code offset} to {@code endOffset}, if a reader follows. */
-    void addBlock(long offset, long endOffset, OpenBlock records, long timeMillis) {
+    /** Keeps {@code records}, which have been stored from {@code offset} to {@code endOffset}, if a reader follows. They must then not change. */
+    boolean tryAddBlock(long offset, long endOffset, OpenBlock records, long timeMillis) {
         if (remainingSeconds == 0) {
-            return;
+            return false;
         }
         while (timedFrames.size() == MAX_FRAME_COUNT
                 || (!timedFrames.isEmpty() && timeMillis - timedFrames.element().timeMillis() > MAX_AGE_MILLIS)) {
             timedFrames.remove();
         }
-        timedFrames.add(new TimedFrame(new Frame(offset, endOffset, records.copyRecords()), timeMillis));
+        timedFrames.add(new TimedFrame(new Frame(offset, endOffset, records.getPrefix()), timeMillis));
         frames = timedFrames.stream().map(TimedFrame::frame).toList();
         hasGrownInSecond = true;
+        return true;
     }
 
     void advanceSecond() {
