@@ -28,21 +28,24 @@ public final class BlobTable {
 
     public int getLength(int handle) {
         Objects.checkIndex(handle, rows.getSlotLimit());
-        return Objects.checkIndex(rows.get(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW);
+        return Objects.checkIndex(rows.peek(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW);
     }
 
     /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
         int nextSlot = SlotTable.NO_SLOT;
+        int freeSlot = rows.getFirstFreeSlot();
         for (int start = (getRowCount(bytes.length) - 1) * BYTES_PER_ROW; start >= 0; start -= BYTES_PER_ROW) {
-            int slot = rows.allocateSlot();
+            int slot = freeSlot == SlotTable.NO_SLOT ? rows.appendSlot() : freeSlot;
             Row row = rows.get(slot);
+            freeSlot = freeSlot == SlotTable.NO_SLOT ? SlotTable.NO_SLOT : row.getInt(HEADER);
             row.set(HEADER, ((long) nextSlot << Integer.SIZE) | bytes.length);
             for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
                 row.set(1 + word, readWord(bytes, start + word * Long.BYTES));
             }
             nextSlot = slot;
         }
+        rows.setFirstFreeSlot(freeSlot);
         return nextSlot;
     }
 
@@ -50,7 +53,7 @@ public final class BlobTable {
         byte[] bytes = new byte[getLength(handle)];
         int slot = handle;
         for (int start = 0; start < bytes.length; start += BYTES_PER_ROW) {
-            Row row = rows.get(Objects.checkIndex(slot, rows.getSlotLimit()));
+            Row row = rows.peek(Objects.checkIndex(slot, rows.getSlotLimit()));
             for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
                 writeWord(bytes, start + word * Long.BYTES, row.get(1 + word));
             }
@@ -91,7 +94,7 @@ public final class BlobTable {
             sum += rows.prefetchRows(handles);
             int remainingCount = 0;
             for (int index = 0; index < handles.size(); index++) {
-                int nextSlot = getNextSlot(rows.get(handles.get(index)));
+                int nextSlot = getNextSlot(rows.peek(handles.get(index)));
                 if (nextSlot != SlotTable.NO_SLOT) {
                     handles.set(remainingCount++, nextSlot);
                 }
@@ -102,12 +105,22 @@ public final class BlobTable {
     }
 
     public void remove(int handle) {
+        if (handle == SlotTable.NO_SLOT) {
+            return;
+        }
+        int freeSlot = rows.getFirstFreeSlot();
         int slot = handle;
         while (slot != SlotTable.NO_SLOT) {
-            int nextSlot = getNextSlot(rows.get(slot));
-            rows.freeSlot(slot);
+            Row row = rows.get(slot);
+            int nextSlot = getNextSlot(row);
+            row.set(HEADER, freeSlot);
+            for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
+                row.set(1 + word, 0);
+            }
+            freeSlot = slot;
             slot = nextSlot;
         }
+        rows.setFirstFreeSlot(freeSlot);
     }
 
     public SnapshotPart takeSnapshot() {

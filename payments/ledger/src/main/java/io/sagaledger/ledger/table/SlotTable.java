@@ -52,18 +52,22 @@ public final class SlotTable {
 
     /** Returns a slot whose columns are 0. */
     public int allocateSlot() {
+        int slot = getFirstFreeSlot();
+        if (slot == NO_SLOT) {
+            return appendSlot();
+        }
+        Row row = rows.get(slot);
+        setFirstFreeSlot(row.getInt(NEXT_FREE));
+        row.set(NEXT_FREE, 0);
+        return slot;
+    }
+
+    /** Allocates a slot above all others. */
+    int appendSlot() {
         if (rows.size() == 0) {
             rows.appendRow();
         }
-        Row head = rows.get(NO_SLOT);
-        int slot = head.getInt(NEXT_FREE);
-        if (slot == NO_SLOT) {
-            return rows.appendRow();
-        }
-        Row row = rows.get(slot);
-        head.set(NEXT_FREE, row.get(NEXT_FREE));
-        row.set(NEXT_FREE, 0);
-        return slot;
+        return rows.appendRow();
     }
 
     public void freeSlot(int slot) {
@@ -74,6 +78,16 @@ public final class SlotTable {
         }
         row.set(NEXT_FREE, head.get(NEXT_FREE));
         head.set(NEXT_FREE, slot);
+    }
+
+    /** Returns the slot that is allocated next, or {@link #NO_SLOT} if the table must grow. The first column of a free row has the one after it. */
+    int getFirstFreeSlot() {
+        return rows.size() == 0 ? NO_SLOT : rows.peekRow(NO_SLOT).getInt(NEXT_FREE);
+    }
+
+    /** Lets a caller allocate or free many slots with one change of the list's head. */
+    void setFirstFreeSlot(int slot) {
+        rows.get(NO_SLOT).set(NEXT_FREE, slot);
     }
 
     /** Drops the free slots above the last used one, and makes the lowest free slots the next to be reused, so that high ones drain. */
