@@ -103,16 +103,16 @@ class StarvationScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K20", withExceptions = MultipleFailuresError.class)
+    
     void failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime() {
         assertThat(countFailuresWhileThreeNodesLackCpuTime())
                 .as("without a fault")
                 .isZero();
         scenario.cluster.getScheduler().scheduleTask(10 * SECOND, scenario.isolateNodes("s1n1"));
 
-        long failureCount = countFailuresWhileThreeNodesLackCpuTime();
+        
 
-        assertAll(() -> assertThat(failureCount).isZero());
+assertThat(countFailuresWhileThreeNodesLackCpuTime()).isZero();
     }
 
     /** For 15 s, s2 to s4 take turns to run for 20 ms in every 420 ms, while s2 to s5 get 50 transfers per second. */

@@ -169,7 +169,8 @@ final class ChannelCluster {
         final ChannelSender sender;
         final ChannelReceiver receiver;
         Health health = Health.HEALTHY;
-        boolean acceptsMessages = true;
+        int degradedSiteMask;
+boolean acceptsMessages = true;
 
         /** The cut number at the latest acknowledgement that this owner logged. */
         long acknowledgedCutNumber;
@@ -200,7 +201,7 @@ final class ChannelCluster {
         @Override
         public GroupStatus getGroupStatus() {
             return new GroupStatus(
-                    1, NodeIds.of(shard % NodeIds.SITE_COUNT, 0), 0, true, 1, health, 0x1F, 0x1F, 0, false);
+                    1, NodeIds.of(shard % NodeIds.SITE_COUNT, 0), 0, true, 1, health, 0x1F, 0x1F, degradedSiteMask, false);
         }
 
         @Override
