@@ -55,12 +55,11 @@ final class DegradationDetector {
         }
     }
 
-    /** The contact as of the previous tick reveals a pause too, although frames have arrived since it ended. */
+    /** A shorter pause does not count towards the silence, because the peers' frames may have been waiting meanwhile. */
     private boolean hasStalled(long pauseNanos) {
-        // While the peers lack CPU time too, their pauses and this node's add up to a silence that none of them has
-        // caused alone.
+        // While the peers lack CPU time, their pauses add up to a silence that this node has not caused.
         return pauseNanos > Timeouts.FAILURE_NANOS
-                || time.hasElapsed(contactNanos, (stragglers.arePeersSlow() ? 2 : 1) * Timeouts.FAILURE_NANOS);
+                || time.hasElapsed(contactNanos + pauseNanos, (stragglers.arePeersSlow() ? 2 : 1) * Timeouts.FAILURE_NANOS);
     }
 
     private void compareWithPeers(List<LinkMonitor> connected, TransportStatus transport) {
