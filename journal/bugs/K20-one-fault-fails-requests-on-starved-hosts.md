@@ -1,6 +1,6 @@
 # K20: One fault fails requests elsewhere on machines with CPU steal
 
-Seen in [the promise check](../promise-check.md) and [the soak runs](../soak.md), at 60,000 transfers/s. The part that the simulator shows is fixed. It is open where the other sites have too little CPU time for the load.
+Seen in [the promise check](../promise-check.md) and [the soak runs](../soak.md), at 60,000 transfers/s. Everything that the simulator shows is fixed. Machines that lack the CPU time for the load still refuse its excess.
 
 ## What the simulator shows
 
@@ -31,15 +31,21 @@ In the runs with faults, s2 was paused for 17 s, and later s4 was cut off for 15
 
 In the first row's last run, the metrics of s1, s3 and s5 had no 429, 503 or 504 during the load.
 
-## What remains
+## Three starved nodes
 
 In the last row, the 429s continued between the faults too. With one site away, only one node had enough CPU time, and the starved ones kept their shards or got them back, because most of their peers lagged as well.
 That is the remainder of K23. The load was not 60,000/s, and the steal was not real.
 
 The simulator shows the effect if three nodes take turns to run for 20 ms in every 420 ms. None of 1,500 transfers failed without a fault, and 419 got 503 or 504 at the other sites when a healthy site was cut off for 10 s.
-Every quorum then needs two of the starved nodes. No fix was tried.
+Every quorum then needs two of the starved nodes. It had three causes, which [the work on stragglers](../stragglers.md) removed:
+
+1. The starved nodes kept their shards. Pauses now move them from any number of nodes.
+2. A pause outlasted the 300 ms of each leadership transfer, and without three healthy peers the leader never resigned. With only the first correction, 87 transfers failed without any cut. A transfer whose target is ready no longer times out.
+3. Each pause of 270 ms restarted the timeout after which a voter grants pre-votes, so the dead site's shard had no owner for the whole 14 s, and 212 transfers failed. Only the first pause since the leader's last frame restarts it now.
+
+None fails now, with the test's seed and twelve others. The runs on real processes above were not repeated.
 
 ## Tests
 
 `StarvationScenarioTest.failsNoRequestElsewhereWhenASiteIsCutOffWhileAllNodesPause` failed without the fix. `RouterTest` covers the wait and its end.
-For the remainder, `failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime` is expected to fail.
+`failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime` covers the three starved nodes.

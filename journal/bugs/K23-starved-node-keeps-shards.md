@@ -1,6 +1,6 @@
 # K23: A node that lacks CPU time keeps its shards
 
-Seen in [the runs on busy hosts](../busy-hosts.md). Two causes are fixed. It is open for a node whose peers lag too.
+Seen in [the runs on busy hosts](../busy-hosts.md). It is fixed. [The straggler detector](../stragglers.md) has replaced the first two fixes below.
 
 ## How it showed
 
@@ -27,12 +27,12 @@ for three quarters of the time kept its shards for 12 s, until another node's ba
 The rule prevents a cascade, in which each handover overloads the next node. A second node may now hand over if three other peers are connected and not degraded. It does so at once if its process
 pauses, which no handover causes. For a lag of its workers it waits until the peer has been degraded for 15 s.
 
-## What remains
+## Peers that lag too
 
-A node that lags by less than 2 s keeps its shards while two of its four peers lag by more than 50 ms, or while two are degraded. Three slow nodes of five look like an overload, in which a handover only moves the
-backlog. A comparison with a multiple of the peers' lag [was tried](../starved-node.md#options), and cascaded after a total power loss.
+A node that lags by less than 2 s kept its shards while two of its four peers lagged by more than 50 ms. Three slow nodes of five look like an overload, in which a handover only moves the
+backlog. A comparison with a multiple of the peers' lag [was tried](../starved-node.md#options), and cascaded after a total power loss. The comparison now uses the peers' worst recent delay and their lower median, and needs 10 s while they lag.
 
 ## Tests
 
 In `StarvationScenarioTest`, `movesTheShardOfANodeThatRunsInShortBursts` and `movesTheShardsOfTwoNodesThatLackCpuTimeOneAfterTheOther` failed without their fixes, and `movesNoShardWhileAllNodesPauseForLessThanALease` covers a shared fault.
-In `DegradedNetworkTest`, `movesGroupsFromASecondSlowNodeButNotFromAThird` failed without the second fix, and `movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly` is expected to fail.
+In `DegradedNetworkTest`, `movesGroupsFromASecondSlowNodeButNotFromAThird` failed without the second fix, and `movesGroupsFromTheSlowestNodeWhileTwoPeersLagSlightly` failed without the detector.

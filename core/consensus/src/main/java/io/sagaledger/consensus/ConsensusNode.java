@@ -474,12 +474,6 @@ public final class ConsensusNode implements ConsensusCommands {
         return node.links.isNodeDegraded();
     }
 
-    /** Returns whether input has waited much longer in this node than in its peers within the last 10 s. */
-    public boolean isStraggler() {
-        return node.links.getStragglerDetector().wasSlowRecently();
-    }
-
-    /** Returns the delay that this node has reached in most quarters of the last 2 s. */
     public LocalDelay getLocalDelay() {
         return node.links.getStragglerDetector().getSustainedDelay();
     }

@@ -59,7 +59,8 @@ final class DegradationDetector {
     private boolean hasStalled(long pauseNanos) {
         // While the peers lack CPU time, their pauses add up to a silence that this node has not caused.
         return pauseNanos > Timeouts.FAILURE_NANOS
-                || time.hasElapsed(contactNanos + pauseNanos, (stragglers.arePeersSlow() ? 2 : 1) * Timeouts.FAILURE_NANOS);
+                || time.hasElapsed(
+                        contactNanos + pauseNanos, (stragglers.arePeersSlow() ? 2 : 1) * Timeouts.FAILURE_NANOS);
     }
 
     private void compareWithPeers(List<LinkMonitor> connected, TransportStatus transport) {

@@ -29,8 +29,9 @@ final class Election {
     private long timerStartNanos;
     private long disconnectedNanos;
     private long requestNanos;
-/** The end of this node's first pause since the leader's latest frame. */
-private long firstResumedNanos;
+    /** The end of this node's first pause since the leader's latest frame. */
+    private long firstResumedNanos;
+
     private int campaignCount;
     private long backoffNanos;
 
@@ -178,13 +179,15 @@ private long firstResumedNanos;
     }
 
     /** Only one pause restarts the timeout. Otherwise a node that lacks CPU time would never suspect a dead leader. */
-private boolean isLeaderSuspected() {
-long contactNanos = Math.max(timerStartNanos, followerLease.getContactNanos());
-if (firstResumedNanos <= contactNanos) { firstResumedNanos = time.getResumedNanos(); }
-return time.hasElapsed(Math.max(contactNanos, firstResumedNanos), Timeouts.SUSPICION_NANOS);
-}
+    private boolean isLeaderSuspected() {
+        long contactNanos = Math.max(timerStartNanos, followerLease.getContactNanos());
+        if (firstResumedNanos <= contactNanos) {
+            firstResumedNanos = time.getResumedNanos();
+        }
+        return time.hasElapsed(Math.max(contactNanos, firstResumedNanos), Timeouts.SUSPICION_NANOS);
+    }
 
-private void replyToPreVote(int site, EntryId candidateLast) {
+    private void replyToPreVote(int site, EntryId candidateLast) {
         if (isLeaderSuspected()
                 && (candidateLast.isAtLeast(state.log.getLastId()) || extendCandidateLog(site, candidateLast))) {
             state.sendMessage(site, new Message.VoteGrant(true));

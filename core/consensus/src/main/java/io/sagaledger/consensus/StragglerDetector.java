@@ -126,12 +126,9 @@ final class StragglerDetector {
     }
 
     LocalDelay getSustainedDelay() {
-        return new LocalDelay(pauses.getSustainedMillis(), delays.getSustainedMillis());
-    }
-
-    /** Like {@link #isStraggler}, without the longer backoff of a recurring fault. */
-    boolean wasSlowRecently() {
-        return backoff.isActive() && !time.hasElapsed(backoff.getFaultNanos(), FaultBackoff.MIN_NANOS);
+        // The longer backoff of a recurring fault protects the groups from handovers. Clients may return earlier.
+        boolean slowRecently = isStraggler() && !time.hasElapsed(backoff.getFaultNanos(), FaultBackoff.MIN_NANOS);
+        return new LocalDelay(pauses.getSustainedMillis(), delays.getSustainedMillis(), peerDelayMillis, slowRecently);
     }
 
     boolean isStraggler() {

@@ -31,7 +31,7 @@ class StragglerTest {
         List<Long> terms = getTerms();
         cluster.runFor(30_000);
         assertThat(getTerms()).isEqualTo(terms);
-        assertThat(cluster.getNode(1).consensus.isStraggler()).isTrue();
+        assertThat(cluster.getNode(1).consensus.getLocalDelay().straggler()).isTrue();
         assertThat(cluster.getNode(0).statuses.get(0).degradedSiteMask()).isEqualTo(1 << 1);
 
         throttledNodes.clear();

@@ -158,8 +158,7 @@ final class NodeReplicas {
             recordCycle.run();
 
             context.admission.recordLinkDelay(state.getLinkBacklogNanos());
-            context.peerMetrics.recordLinkHealth(
-                    state.isDegraded(), state.getLinkBacklogNanos(), state.getLocalDelay());
+            context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushFrames();
         });
 

@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Response;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -16,8 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that lack CPU time run in bursts. Each pause is shorter than the 500 ms after which a node has failed. */
 class StarvationScenarioTest {
@@ -103,16 +100,13 @@ class StarvationScenarioTest {
     }
 
     @Test
-    
     void failsNoRequestElsewhereWhenASiteIsCutOffWhileThreeOthersLackCpuTime() {
         assertThat(countFailuresWhileThreeNodesLackCpuTime())
                 .as("without a fault")
                 .isZero();
         scenario.cluster.getScheduler().scheduleTask(10 * SECOND, scenario.isolateNodes("s1n1"));
 
-        
-
-assertThat(countFailuresWhileThreeNodesLackCpuTime()).isZero();
+        assertThat(countFailuresWhileThreeNodesLackCpuTime()).isZero();
     }
 
     /** For 15 s, s2 to s4 take turns to run for 20 ms in every 420 ms, while s2 to s5 get 50 transfers per second. */

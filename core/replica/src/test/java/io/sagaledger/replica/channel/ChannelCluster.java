@@ -170,7 +170,7 @@ final class ChannelCluster {
         final ChannelReceiver receiver;
         Health health = Health.HEALTHY;
         int degradedSiteMask;
-boolean acceptsMessages = true;
+        boolean acceptsMessages = true;
 
         /** The cut number at the latest acknowledgement that this owner logged. */
         long acknowledgedCutNumber;
@@ -201,7 +201,16 @@ boolean acceptsMessages = true;
         @Override
         public GroupStatus getGroupStatus() {
             return new GroupStatus(
-                    1, NodeIds.of(shard % NodeIds.SITE_COUNT, 0), 0, true, 1, health, 0x1F, 0x1F, degradedSiteMask, false);
+                    1,
+                    NodeIds.of(shard % NodeIds.SITE_COUNT, 0),
+                    0,
+                    true,
+                    1,
+                    health,
+                    0x1F,
+                    0x1F,
+                    degradedSiteMask,
+                    false);
         }
 
         @Override

@@ -96,21 +96,22 @@ class ChannelExchangeTest {
     }
 
     @Test
-void relaysThroughTheNearestSourceThatIsNotDegradedToo() {
-ChannelCluster.Replica source = cluster.getReplica(0, 2);
-source.health = Health.DEGRADED;
-source.degradedSiteMask = 1 << 1;
-cluster.runForMillis(100);
-source.stopReplica();
-cluster.getReplica(0, 1).stopReplica();
+    void relaysThroughTheNearestSourceThatIsNotDegradedToo() {
+        ChannelCluster.Replica source = cluster.getReplica(0, 2);
+        source.health = Health.DEGRADED;
+        source.degradedSiteMask = 1 << 1;
+        cluster.runForMillis(100);
+        source.stopReplica();
+        cluster.getReplica(0, 1).stopReplica();
 
-long sequence = cluster.sendMessage(0, 2);
-cluster.runForMillis(110);
+        long sequence = cluster.sendMessage(0, 2);
+        cluster.runForMillis(110);
 
-assertThat(cluster.getReplica(2, 2).channels.getAppliedSequence(0)).isEqualTo(sequence);
-}
+        assertThat(cluster.getReplica(2, 2).channels.getAppliedSequence(0)).isEqualTo(sequence);
+    }
 
-@Test void blocksAChannelAfterFourSecondsAndResendsWhatTheOwnerDropped() {
+    @Test
+    void blocksAChannelAfterFourSecondsAndResendsWhatTheOwnerDropped() {
         ChannelSender sender = cluster.getReplica(0, 0).sender;
         cluster.getReplica(2, 2).acceptsMessages = false;
         cluster.sendMessage(0, 2);

@@ -1,6 +1,7 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.Health;
+import io.sagaledger.consensus.LocalDelay;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
@@ -19,6 +20,7 @@ public final class ChangeLogger {
     private final Map<Integer, ShardStatus> previousByShard = new HashMap<>();
     private boolean hadQuorum;
     private boolean wasReady;
+    private boolean wasStraggler;
     private Health previousHealth = Health.ISOLATED;
 
     public ChangeLogger(HealthMonitor health) {
@@ -41,6 +43,18 @@ public final class ChangeLogger {
             previousHealth = health.getHealth();
             LOG.atLevel(previousHealth.canServe() ? Level.INFO : Level.WARN)
                     .log("The node has health={}", previousHealth.getLabel());
+        }
+        LocalDelay delay = health.getLocalDelay();
+        if (delay.straggler() != wasStraggler) {
+            wasStraggler = !wasStraggler;
+            LOG.atLevel(wasStraggler ? Level.WARN : Level.INFO)
+                    .log(
+                            "The node is {} than its peers: pause_ms={} delay_ms={} peer_delay_ms={} sheds_clients={}",
+                            wasStraggler ? "slower" : "no longer slower",
+                            delay.pauseMillis(),
+                            delay.totalMillis(),
+                            delay.peerMillis(),
+                            health.shouldShedClients());
         }
         if (health.isReady() != wasReady) {
             wasReady = !wasReady;

@@ -2,6 +2,7 @@ package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.Health;
+import io.sagaledger.consensus.LocalDelay;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -39,7 +40,7 @@ public final class HealthMonitor {
     private final Poller<List<ShardStatus>> replicas = new Poller<>(List.of(), this::queryReplicas);
     private final Poller<Boolean> anyGroupHasQuorum = new Poller<>(false, this::queryAnyGroupQuorum);
     private final Poller<Boolean> settingsCurrent = new Poller<>(false, this::refreshSettings);
-    private final Poller<Boolean> straggler = new Poller<>(false, this::queryStraggler);
+    private final Poller<LocalDelay> localDelay = new Poller<>(LocalDelay.NONE, this::queryLocalDelay);
     private final Readiness readiness = new Readiness(System.nanoTime());
 
     private final Readiness catchUp = new Readiness(System.nanoTime());
@@ -78,7 +79,7 @@ public final class HealthMonitor {
             requests.setStalled(polledHealth == Health.THREAD_STALLED);
             threads.consensus.postTask(consensus -> consensus.setProcessHealth(polledHealth));
         }
-        List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent, straggler)
+        List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent, localDelay)
                 .forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
         shards.pollShards();
@@ -113,6 +114,10 @@ public final class HealthMonitor {
         return Health.selectWorse(processHealth, replicaHealth.getLatestResult());
     }
 
+    public LocalDelay getLocalDelay() {
+        return localDelay.getLatestResult();
+    }
+
     public ClusterView getClusterView() {
         return clusterView.getLatestResult();
     }
@@ -140,7 +145,7 @@ public final class HealthMonitor {
 
     /** Returns whether this node is slow, while enough others of its site are not. */
     public boolean shouldShedClients() {
-        return straggler.getLatestResult() && shards.isHalfOfSiteHealthy();
+        return getLocalDelay().straggler() && shards.isHalfOfSiteHealthy();
     }
 
     /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
@@ -217,8 +222,8 @@ public final class HealthMonitor {
         return threads.consensus.postQuery(ConsensusNode::getHealth);
     }
 
-    private CompletableFuture<Boolean> queryStraggler() {
-        return threads.consensus.postQuery(ConsensusNode::isStraggler);
+    private CompletableFuture<LocalDelay> queryLocalDelay() {
+        return threads.consensus.postQuery(ConsensusNode::getLocalDelay);
     }
 
     private CompletableFuture<Boolean> queryAnyGroupQuorum() {

@@ -21,6 +21,14 @@ public final class HealthMetrics {
                     .collect(Collectors.toMap(
                             state -> Labels.of("state", state.getLabel()), state -> state == current ? 1 : 0));
         });
+        registry.addGauge(
+                "pause_seconds",
+                "The pause of the consensus thread that most quarters of the last 2 s had",
+                () -> health.getLocalDelay().pauseMillis() / 1e3);
+        registry.addGauge(
+                "local_delay_seconds",
+                "Like pause_seconds, or the time from a commit to its apply if that is longer",
+                () -> health.getLocalDelay().totalMillis() / 1e3);
         registry.addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaughtUp() ? 1 : 0);
         registry.addGauge(
                 "has_quorum",

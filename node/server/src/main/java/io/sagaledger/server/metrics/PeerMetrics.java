@@ -1,6 +1,5 @@
 package io.sagaledger.server.metrics;
 
-import io.sagaledger.consensus.LocalDelay;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.transport.PeerTransport;
 
@@ -8,7 +7,6 @@ import io.sagaledger.transport.PeerTransport;
 public final class PeerMetrics {
     private volatile boolean degraded;
     private volatile long linkBacklogNanos;
-    private volatile LocalDelay localDelay = LocalDelay.NONE;
 
     public void registerPeerTraffic(MetricRegistry registry, PeerTransport transport, FrameDispatcher frames) {
         registry.addCounter(
@@ -47,19 +45,10 @@ public final class PeerMetrics {
                 "degraded",
                 "1 while the node leads no shard, because it is slow, loses packets or stalled recently",
                 () -> degraded ? 1 : 0);
-        registry.addGauge(
-                "pause_seconds",
-                "The pause of the consensus thread that most quarters of the last 2 s had",
-                () -> localDelay.pauseMillis() / 1e3);
-        registry.addGauge(
-                "local_delay_seconds",
-                "Like pause_seconds, or the time from a commit to its apply if that is longer",
-                () -> localDelay.totalMillis() / 1e3);
     }
 
     /** Called by the consensus thread. */
-    public void recordLinkHealth(boolean nodeDegraded, long backlogNanos, LocalDelay delay) {
-        localDelay = delay;
+    public void recordLinkHealth(boolean nodeDegraded, long backlogNanos) {
         degraded = nodeDegraded;
         linkBacklogNanos = backlogNanos;
     }
