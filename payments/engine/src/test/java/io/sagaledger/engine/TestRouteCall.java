@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -38,6 +39,10 @@ final class TestRouteCall implements RouteCall {
         submissions.remove().run();
     }
 
+    boolean hasEnded() {
+        return result != null;
+    }
+
     View awaitResult() {
         while (result == null) {
             executeNextRequest();
@@ -52,7 +57,7 @@ final class TestRouteCall implements RouteCall {
                     case "getShardCount" -> TestCluster.SHARDING.shardCount();
                     case "getMetadata" -> values.getOrDefault(Field.METADATA, Metadata.EMPTY);
                     case "getKeySpelling" -> values.get(Field.KEY);
-                    case "getIsoData" -> null;
+                    case "getIsoData" -> String.valueOf(values.get(Field.KEY)).startsWith("pacs.004") ? IsoData.EMPTY : null;
                     case "isAlternativeSelected" -> arguments[2].equals(values.get((Field) arguments[0]));
                     case "hasValue", "hasObject", "isPresent" -> values.containsKey((Field) arguments[0]);
                     default -> values.get((Field) arguments[0]);

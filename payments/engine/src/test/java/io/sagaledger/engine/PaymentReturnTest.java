@@ -1,0 +1,62 @@
+package io.sagaledger.engine;
+
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.api.Field;
+
+/** A gateway pauses after some of the requests of a pacs.004, while a repetition of that message runs at another one. */
+class PaymentReturnTest {
+    private static final long RETURNED_AMOUNT = 100;
+
+    private final RecallFixture fixture = new RecallFixture(new TestCluster(), TestCluster.PAYEE);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void returnsOnceIfARecallOpensDuringThePause(int requestCount) {
+        TestRouteCall paused = startReturn(requestCount);
+
+        fixture.openRecall("recall");
+        startReturn(0).awaitResult();
+        paused.awaitResult();
+
+        fixture.assertReturnedAmount(RETURNED_AMOUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void returnsOnceIfASecondRecallOpensDuringThePause(int requestCount) {
+        fixture.openRecall("first");
+        TestRouteCall paused = startReturn(requestCount);
+
+        startReturn(0).awaitResult();
+        fixture.cluster.deliverAllMessages();
+        fixture.openRecall("second");
+        paused.awaitResult();
+
+        fixture.assertReturnedAmount(RETURNED_AMOUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void returnsOnceIfTheRepetitionAcceptsARecallAfterThePause(int requestCount) {
+        TestRouteCall first = startReturn(requestCount);
+        fixture.openRecall("recall");
+        TestRouteCall second = startReturn(4);
+
+        first.awaitResult();
+        second.awaitResult();
+
+        fixture.assertReturnedAmount(RETURNED_AMOUNT);
+    }
+
+    private TestRouteCall startReturn(int requestCount) {
+        var call = new TestRouteCall(fixture.cluster, fixture.shop, CreateRefund.SPEC,
+                Map.of(Field.ID, fixture.original.id().toApiString(), Field.KEY, "pacs.004 R1", Field.AMOUNT, RETURNED_AMOUNT));
+        for (int index = 0; index < requestCount && !call.hasEnded(); index++) {
+            call.executeNextRequest();
+        }
+        return call;
+    }
+}
