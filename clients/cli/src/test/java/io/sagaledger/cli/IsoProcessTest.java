@@ -268,6 +268,16 @@ class IsoProcessTest {
     }
 
     @Test
+    void acceptsAVerdictThatOneMessageHasTwice() throws Exception {
+        north.sendMessage(formatCreditTransfers(north.formatTransfer("T1", "1", south)));
+        String id = south.takeMessage(Message.Type.APPROVE_CREDIT).transferId();
+        String verdict = "<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>" + id + "</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>T1</OrgnlTxId>" + APPROVAL + "</TxInfAndSts>";
+
+        assertThat(listTexts(south.sendMessage(formatStatusReport(verdict + verdict)), "ClrSysRef")).containsExactly(id, id);
+        assertThat(south.takeMessage(Message.Type.CREDITED).transferId()).isEqualTo(id);
+    }
+
+    @Test
     void translatesBetweenBanksOfBothFormats() throws Exception {
         try (var west = new IsoTestBank(operator, urls, Participant.MessageFormat.JSON)) {
             north.sendMessage(formatCreditTransfers(north.formatTransfer("T1", "1", west)));

@@ -1,5 +1,9 @@
 package io.sagaledger.gateway.iso;
 
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Set;
+import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.SettingsCache;
@@ -33,7 +37,7 @@ final class PaymentFinder {
     private final Settings.Participant sender;
     private final IncomingMessage message;
     private final Supplier<Fields> fieldsFactory;
-    private @Nullable Map<String, Long> countsByMessageId;
+    private @Nullable Set<String> sharedMessageIds;
 
     PaymentFinder(
             SettingsCache settings,
@@ -65,15 +69,24 @@ final class PaymentFinder {
         return messageId != null ? messageId : referencedId;
     }
 
-    /** Each message of the platform has one payment, so an id that several transactions inherit from their group cannot name all of them. */
+    /** Each message of the platform has one payment, so an id that different payments inherit from their group cannot name all of them. */
     private boolean isShared(String messageId) {
-        if (countsByMessageId == null) {
-            countsByMessageId = message.transactions().stream()
-                    .map(transaction -> transaction.payment().message())
-                    .filter(Objects::nonNull)
-                    .collect(Collectors.groupingBy(MessageReference::id, Collectors.counting()));
+        if (message.transactions().size() == 1) {
+            return false;
         }
-        return countsByMessageId.getOrDefault(messageId, 0L) > 1;
+        if (sharedMessageIds == null) {
+            sharedMessageIds = new HashSet<>();
+            Map<String, PaymentReference> firstByMessageId = new HashMap<>();
+            for (Transaction transaction : message.transactions()) {
+                PaymentReference payment = transaction.payment();
+                MessageReference original = payment.message();
+                PaymentReference first = original == null ? null : firstByMessageId.putIfAbsent(original.id(), payment);
+                if (original != null && first != null && !first.equals(payment)) {
+                    sharedMessageIds.add(original.id());
+                }
+            }
+        }
+        return sharedMessageIds.contains(messageId);
     }
 
     /** Passes the payment to {@code callback}, or ends {@code call} with a problem. Without a debtor agent, the payment is the sender's own. */
