@@ -271,9 +271,12 @@ class IsoProcessTest {
     void acceptsAVerdictThatOneMessageHasTwice() throws Exception {
         north.sendMessage(formatCreditTransfers(north.formatTransfer("T1", "1", south)));
         String id = south.takeMessage(Message.Type.APPROVE_CREDIT).transferId();
-        String verdict = "<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>" + id + "</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>T1</OrgnlTxId>" + APPROVAL + "</TxInfAndSts>";
+        String verdict = "<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>" + id
+                + "</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>T1</OrgnlTxId>"
+                + APPROVAL + "</TxInfAndSts>";
 
-        assertThat(listTexts(south.sendMessage(formatStatusReport(verdict + verdict)), "ClrSysRef")).containsExactly(id, id);
+        assertThat(listTexts(south.sendMessage(formatStatusReport(verdict + verdict)), "ClrSysRef"))
+                .containsExactly(id, id);
         assertThat(south.takeMessage(Message.Type.CREDITED).transferId()).isEqualTo(id);
     }
 

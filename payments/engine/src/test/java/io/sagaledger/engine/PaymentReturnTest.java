@@ -1,10 +1,10 @@
 package io.sagaledger.engine;
 
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway pauses after some of the requests of a pacs.004, while a repetition of that message runs at another one. */
 class PaymentReturnTest {
@@ -52,8 +52,17 @@ class PaymentReturnTest {
     }
 
     private TestRouteCall startReturn(int requestCount) {
-        var call = new TestRouteCall(fixture.cluster, fixture.shop, CreateRefund.SPEC,
-                Map.of(Field.ID, fixture.original.id().toApiString(), Field.KEY, "pacs.004 R1", Field.AMOUNT, RETURNED_AMOUNT));
+        var call = new TestRouteCall(
+                fixture.cluster,
+                fixture.shop,
+                CreateRefund.SPEC,
+                Map.of(
+                        Field.ID,
+                        fixture.original.id().toApiString(),
+                        Field.KEY,
+                        "pacs.004 R1",
+                        Field.AMOUNT,
+                        RETURNED_AMOUNT));
         for (int index = 0; index < requestCount && !call.hasEnded(); index++) {
             call.executeNextRequest();
         }

@@ -57,7 +57,8 @@ final class TestRouteCall implements RouteCall {
                     case "getShardCount" -> TestCluster.SHARDING.shardCount();
                     case "getMetadata" -> values.getOrDefault(Field.METADATA, Metadata.EMPTY);
                     case "getKeySpelling" -> values.get(Field.KEY);
-                    case "getIsoData" -> String.valueOf(values.get(Field.KEY)).startsWith("pacs.004") ? IsoData.EMPTY : null;
+                    case "getIsoData" ->
+                        String.valueOf(values.get(Field.KEY)).startsWith("pacs.004") ? IsoData.EMPTY : null;
                     case "isAlternativeSelected" -> arguments[2].equals(values.get((Field) arguments[0]));
                     case "hasValue", "hasObject", "isPresent" -> values.containsKey((Field) arguments[0]);
                     default -> values.get((Field) arguments[0]);

@@ -53,7 +53,8 @@ final class CacheTrainer {
                         + " --fault=9.5:pause:s2 --fault=13:resume:s2 --fault=18.5:pause:s4 --fault=22:resume:s4",
                 "--workload=storm --participants=2 --duration-s=12 --no-faults --rate=" + rate / 2,
                 "--workload=peak --participants=2 --duration-s=24 --protocol=http2 --payer-skew=1 --rate=" + rate / 10,
-                "--workload=scheme --participants=20 --duration-s=22 --rate=" + rate / 10);
+                "--workload=scheme --participants=20 --duration-s=22 --rate=" + rate / 10,
+                "--workload=scheme --protocol=iso20022 --participants=20 --duration-s=22 --rate=" + rate / 10);
         var runs = new ArrayList<CompletableFuture<String>>();
         for (String workload : workloads) {
             int runIndex = runs.size();

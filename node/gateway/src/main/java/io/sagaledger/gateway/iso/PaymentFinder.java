@@ -1,9 +1,5 @@
 package io.sagaledger.gateway.iso;
 
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.SettingsCache;
@@ -11,6 +7,7 @@ import io.sagaledger.iso20022.IncomingMessage;
 import io.sagaledger.iso20022.MessageReference;
 import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.PaymentReference;
+import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
@@ -21,11 +18,13 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the payments that the transactions of one message name. */

@@ -38,6 +38,9 @@ public final class JsonOutput {
     /** Bounds a number, a time, a UUID and a transfer id, with their quotes. */
     private static final int MAX_SCALAR_BYTES = 64;
 
+    /** Each one moves the rest of its string. */
+    private static final int MAX_INSERTED_ESCAPES = 8;
+
     private final ParticipantNames participantNames;
     private final TimestampFormatter timestampFormatter = new TimestampFormatter();
 
@@ -137,11 +140,20 @@ public final class JsonOutput {
 
     /** Writes the string whose valid UTF-8 is in {@code text[start, start + length)}. */
     public void writeUtf8(byte[] prefix, byte[] text, int start, int length) throws IOException {
-        int contentStart = startValue(prefix, length + 2 + ByteSearch.PADDING_BYTES) + 1;
+        int contentStart = startValue(prefix, length + 2 + MAX_INSERTED_ESCAPES + ByteSearch.PADDING_BYTES) + 1;
         int contentEnd = contentStart + length;
         System.arraycopy(text, start, pending, contentStart, length);
         pending[contentEnd] = '"';
-        if (ByteSearch.findSpecialByte(pending, contentStart) == contentEnd) {
+        int specialIndex = ByteSearch.findSpecialByte(pending, contentStart);
+        // XML has a few quotes, and seldom any other special byte.
+        for (int quoteCount = 0;
+                specialIndex < contentEnd && pending[specialIndex] == '"' && quoteCount < MAX_INSERTED_ESCAPES;
+                quoteCount++) {
+            System.arraycopy(pending, specialIndex, pending, specialIndex + 1, ++contentEnd - specialIndex);
+            pending[specialIndex] = '\\';
+            specialIndex = ByteSearch.findSpecialByte(pending, specialIndex + 2);
+        }
+        if (specialIndex == contentEnd) {
             addQuotes(contentEnd);
         } else {
             writeWithGenerator(json -> json.writeString(new String(text, start, length, StandardCharsets.UTF_8)));
