@@ -1,5 +1,6 @@
 package io.sagaledger.engine.message;
 
+import java.util.List;
 import io.sagaledger.codec.Row;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
@@ -42,8 +43,8 @@ public sealed interface Message extends MachineMessage {
         public static final long REFUSED = 0;
     }
 
-    /** Invalidates the sender's attestations below {@code number} in the buckets of {@code bucketMask}. */
-    record Barrier(long number, long bucketMask) implements Message {}
+    /** Invalidates the sender's attestations below {@code number} in the buckets of {@code bucketMask}, and of the aliases with the sorted {@code aliasFingerprints}. */
+record Barrier(long number, long bucketMask, List<Integer> aliasFingerprints) implements Message {}
 
     /** Answers the {@link Barrier} with {@code answeredNumber}. {@code senderNumber} is that of the sender's own latest barrier. */
     record BarrierReply(long answeredNumber, long senderNumber) implements Message {}

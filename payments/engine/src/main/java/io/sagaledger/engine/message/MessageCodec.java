@@ -1,5 +1,6 @@
 package io.sagaledger.engine.message;
 
+import java.util.List;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -74,10 +75,10 @@ public final class MessageCodec implements RecordFormat<Message> {
                 writer.writeByte(REFUSED_CREDIT);
                 credit.writeTo(writer);
             }
-            case Message.Barrier(long number, long bucketMask) -> {
+            case Message.Barrier(long number, long bucketMask, List<Integer> aliasFingerprints) -> {
                 writer.writeByte(BARRIER);
                 writer.writeVarLong(number);
-                writer.writeLong(bucketMask);
+                writer.writeLong(bucketMask);writer.writeList(aliasFingerprints, (fingerprint, target) -> target.writeInt(fingerprint));
             }
             case Message.BarrierReply(long answeredNumber, long senderNumber) -> {
                 writer.writeByte(BARRIER_REPLY);
@@ -226,7 +227,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
             case REFUSED_CREDIT -> new Message.RefusedCredit(Losses.Transfer.readFrom(reader));
-            case BARRIER -> new Message.Barrier(reader.readVarLong(), reader.readLong());
+            case BARRIER -> new Message.Barrier(reader.readVarLong(), reader.readLong(), reader.readList(ByteReader::readInt));
             case BARRIER_REPLY -> new Message.BarrierReply(reader.readVarLong(), reader.readVarLong());
             case MISSING_CREDITS -> new Message.MissingCredits(reader.readVarLong());
             case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());

@@ -55,7 +55,7 @@ public final class Attestations {
     public static boolean isValid(Response.AliasAttestation attestation, AliasHash alias, StepContext context) {
         int aliasShard = alias.getShard(context.machine().getSharding());
         return attestation.generation() == context.machine().getGeneration(aliasShard)
-                && context.barriers().isCurrent(aliasShard, alias.getShardKey(), attestation.barrierNumber());
+                && context.barriers().isCurrent(aliasShard, alias, attestation.barrierNumber());
     }
 
     /** Returns whether {@code saga} started with an attestation from another shard that is still valid. */

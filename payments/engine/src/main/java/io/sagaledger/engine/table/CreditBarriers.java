@@ -1,5 +1,9 @@
 package io.sagaledger.engine.table;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
+import io.sagaledger.model.AliasHash;
+import java.util.List;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
@@ -34,6 +38,7 @@ public final class CreditBarriers {
     private final BucketMinimums minimumSequences;
 
     private final Fences fences = new Fences();
+private final ChangedAliases changedAliases;
 
     /** By shard, the latest barrier of this shard that it has answered. */
     private final long[] repliedNumbers;
@@ -50,6 +55,9 @@ public final class CreditBarriers {
     /** The buckets of the fences that need the next barrier. */
     private long unsentBucketMask;
 
+/** The fingerprints of the fenced aliases that need the next barrier. */
+private final SortedSet<Integer> unsentAliases = new TreeSet<>();
+
     /** The barrier that must be complete before this shard confirms its settings, or 0. */
     private long flushNumber;
 
@@ -58,7 +66,7 @@ public final class CreditBarriers {
         this.lastSagaSequence = lastSagaSequence;
         int shardCount = context.getSharding().shardCount();
         minimumNumbers = new BucketMinimums(shardCount);
-        minimumSequences = new BucketMinimums(shardCount);
+        minimumSequences = new BucketMinimums(shardCount);changedAliases = new ChangedAliases(minimumNumbers, shardCount);
         repliedNumbers = new long[shardCount];
         laggingShardCount = shardCount;
     }
@@ -78,7 +86,12 @@ public final class CreditBarriers {
         return minimumNumbers.isReached(payeeShard, payee, attestedNumber);
     }
 
-    /** Returns whether an attestation of {@code payee} that was valid at the start of the saga {@code sagaSequence} still is. */
+    /** Returns whether an attestation of {@code alias} with {@code attestedNumber} may start a transfer. */
+public boolean isCurrent(int aliasShard, AliasHash alias, long attestedNumber) {
+return isCurrent(aliasShard, alias.getShardKey(), attestedNumber) && !changedAliases.hasChanged(aliasShard, alias.getShardKey(), attestedNumber);
+}
+
+/** Returns whether an attestation of {@code payee} that was valid at the start of the saga {@code sagaSequence} still is. */
     public boolean isUnchangedSince(int payeeShard, long payee, long sagaSequence) {
         return minimumSequences.isReached(payeeShard, payee, sagaSequence);
     }
@@ -95,7 +108,9 @@ public final class CreditBarriers {
         long requiredNumber = fences.renewFence(shardKey, barrierNumber + 1, context.getTimeMillis());
         context.getStateHash().add(shardKey, requiredNumber);
         if (requiredNumber > barrierNumber) {
-            unsentBucketMask |= BucketMinimums.getBucketMask(shardKey);
+            if (AliasHash.isShardKey(shardKey) && unsentAliases.size() < ChangedAliases.MAX_COUNT_PER_BARRIER) {
+unsentAliases.add(BucketMinimums.getFingerprint(shardKey));
+} else { unsentBucketMask |= BucketMinimums.getBucketMask(shardKey); }
             if (context.getTimeMillis() - lastBarrierMillis >= MIN_INTERVAL_MILLIS || repliedNumbers.length == 1) {
                 sendBarrier();
             }
@@ -130,11 +145,10 @@ public final class CreditBarriers {
     }
 
     private void sendBarrier() {
-        var barrier = new Message.Barrier(++barrierNumber, unsentBucketMask);
-        if (unsentBucketMask != 0) {
+        var barrier = new Message.Barrier(++barrierNumber, unsentBucketMask, List.copyOf(unsentAliases)); if (unsentBucketMask != 0 || !unsentAliases.isEmpty()) {
             lastBarrierMillis = context.getTimeMillis();
         }
-        unsentBucketMask = 0;
+        unsentBucketMask = 0;unsentAliases.clear();
         for (int shard = 0; shard < repliedNumbers.length; shard++) {
             if (shard != context.getShard()) {
                 context.sendMessage(shard, barrier);
@@ -153,8 +167,8 @@ public final class CreditBarriers {
     private void raiseMinimums(int payeeShard, Message.Barrier barrier) {
         minimumNumbers.raiseMinimums(payeeShard, barrier.number(), barrier.bucketMask());
         minimumSequences.raiseMinimums(payeeShard, lastSagaSequence.getAsLong() + 1, barrier.bucketMask());
-        context.getStateHash().add(barrier.number(), barrier.bucketMask());
-    }
+        changedAliases.applyBarrier(payeeShard, barrier);
+context.getStateHash().add(barrier.number(), barrier.bucketMask() + barrier.aliasFingerprints().hashCode()); }
 
     public void applyReply(int sourceShard, Message.BarrierReply reply) {
         if (minimumNumbers.getGreatestMinimum(sourceShard) == UNKNOWN_MINIMUM) {
@@ -194,8 +208,8 @@ public final class CreditBarriers {
     public void applyChannelReset(int peerShard) {
         if (context.getRules().sendsIrrevocableCredits()) {
             applyResumption(peerShard);
-            minimumNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);
-            context.sendMessage(peerShard, new Message.Barrier(barrierNumber, BucketMinimums.ALL_BUCKETS));
+            minimumNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);changedAliases.clearShard(peerShard);
+            context.sendMessage(peerShard, new Message.Barrier(barrierNumber, BucketMinimums.ALL_BUCKETS, List.of()));
         }
     }
 
@@ -208,7 +222,7 @@ public final class CreditBarriers {
             Arrays.stream(repliedNumbers).forEach(writer::writeVarLong);
             fences.writeTo(writer);
             minimumNumbers.writeTo(writer);
-            minimumSequences.writeTo(writer);
+            minimumSequences.writeTo(writer);changedAliases.writeTo(writer); writer.writeList(unsentAliases, (fingerprint, target) -> target.writeInt(fingerprint));
         }
     }
 
@@ -222,7 +236,7 @@ public final class CreditBarriers {
             updateCompleteNumber();
             fences.restore(reader);
             minimumNumbers.restore(reader);
-            minimumSequences.restore(reader);
+            minimumSequences.restore(reader);changedAliases.restore(reader); unsentAliases.addAll(reader.readList(ByteReader::readInt));
         }
     }
 }
