@@ -116,6 +116,15 @@ class BenchProcessTest {
     }
 
     @Test
+    void checksThePaymentsOfSchemeByIban() {
+        String command =
+                "bench --workload scheme --aliases both --nodes-per-site 1 --shards 5 --accounts 1000 --participants 12 --rate 50"
+                        + " --warmup-s 0 --duration-s 2 --output " + directory.resolve("report.json");
+
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
+    }
+
+    @Test
     void javaClientGetsCorrectTransfersEventsAndBalances() throws IOException, InterruptedException {
         String command = "bench-client --accounts 100 --rate 200 --warmup-s 1 --duration-s 1 --cluster "
                 + SharedCluster.getReadyCluster().getDirectory();

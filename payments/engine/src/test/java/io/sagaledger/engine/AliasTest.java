@@ -101,30 +101,31 @@ class AliasTest {
     }
 
     @Test
-void keepsRejectingAnAttestationAfterTheBarriersOfOtherAliases() {
-Response.AliasAttestation old = resolveAlias();
-executeWrite(receiver, createMove());
-streamAliases(ALIAS_SHARD).skip(1).limit(2).forEach(other -> {
-executeWrite(receiver, new CreateAlias(other, PAYEE, receiver.participantId()));
-executeWrite(receiver, new DeleteAlias(other));
-});
+    void keepsRejectingAnAttestationAfterTheBarriersOfOtherAliases() {
+        Response.AliasAttestation old = resolveAlias();
+        executeWrite(receiver, createMove());
+        streamAliases(ALIAS_SHARD).skip(1).limit(2).forEach(other -> {
+            executeWrite(receiver, new CreateAlias(other, PAYEE, receiver.participantId()));
+            executeWrite(receiver, new DeleteAlias(other));
+        });
 
-assertThat(cluster.submitRequest(sender, createPayment("key", old))).isEqualTo(Problems.STALE_ALIAS);
-}
+        assertThat(cluster.submitRequest(sender, createPayment("key", old))).isEqualTo(Problems.STALE_ALIAS);
+    }
 
-@Test
-void rejectsTheAttestationOfAnAliasThatExceedsTheListOfItsBarrier() {
-List<AliasHash> others = streamAliases(ALIAS_SHARD).skip(1).limit(1_030).toList();
-others.forEach(other -> cluster.submitRequest(receiver, new CreateAlias(other, PAYEE, receiver.participantId())));
-others.forEach(other -> cluster.submitRequest(receiver, new DeleteAlias(other)));
-Response.AliasAttestation old = resolveAlias();
+    @Test
+    void rejectsTheAttestationOfAnAliasThatExceedsTheListOfItsBarrier() {
+        List<AliasHash> others = streamAliases(ALIAS_SHARD).skip(1).limit(1_030).toList();
+        others.forEach(
+                other -> cluster.submitRequest(receiver, new CreateAlias(other, PAYEE, receiver.participantId())));
+        others.forEach(other -> cluster.submitRequest(receiver, new DeleteAlias(other)));
+        Response.AliasAttestation old = resolveAlias();
 
-assertThat(executeWrite(receiver, createMove())).isInstanceOf(Response.Alias.class);
+        assertThat(executeWrite(receiver, createMove())).isInstanceOf(Response.Alias.class);
 
-assertThat(cluster.submitRequest(sender, createPayment("key", old))).isEqualTo(Problems.STALE_ALIAS);
-}
+        assertThat(cluster.submitRequest(sender, createPayment("key", old))).isEqualTo(Problems.STALE_ALIAS);
+    }
 
-@Test
+    @Test
     void waitsForTheReplyOfEveryShard() {
         assertThat(cluster.submitRequest(receiver, createMove())).isNull();
         cluster.deliverMessage(ALIAS_SHARD, 1);

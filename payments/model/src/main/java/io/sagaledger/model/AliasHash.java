@@ -22,8 +22,10 @@ public record AliasHash(long highBits, long lowBits) {
         return highBits | Long.MIN_VALUE;
     }
 
-/** Returns whether {@code shardKey} is that of an alias. */
-public static boolean isShardKey(long shardKey) { return shardKey < 0; }
+    /** Returns whether {@code shardKey} is that of an alias. */
+    public static boolean isShardKey(long shardKey) {
+        return shardKey < 0;
+    }
 
     public int getShard(Sharding sharding) {
         return sharding.getShard(getShardKey());

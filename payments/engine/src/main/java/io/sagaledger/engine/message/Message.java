@@ -1,6 +1,5 @@
 package io.sagaledger.engine.message;
 
-import java.util.List;
 import io.sagaledger.codec.Row;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
@@ -8,6 +7,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.IrrevocableMessage;
 import io.sagaledger.replica.machine.MachineMessage;
+import java.util.List;
 
 /** What one shard sends to another through their exactly-once FIFO channel. */
 public sealed interface Message extends MachineMessage {
@@ -44,7 +44,7 @@ public sealed interface Message extends MachineMessage {
     }
 
     /** Invalidates the sender's attestations below {@code number} in the buckets of {@code bucketMask}, and of the aliases with the sorted {@code aliasFingerprints}. */
-record Barrier(long number, long bucketMask, List<Integer> aliasFingerprints) implements Message {}
+    record Barrier(long number, long bucketMask, List<Integer> aliasFingerprints) implements Message {}
 
     /** Answers the {@link Barrier} with {@code answeredNumber}. {@code senderNumber} is that of the sender's own latest barrier. */
     record BarrierReply(long answeredNumber, long senderNumber) implements Message {}

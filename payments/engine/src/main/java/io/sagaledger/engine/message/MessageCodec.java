@@ -1,6 +1,5 @@
 package io.sagaledger.engine.message;
 
-import java.util.List;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -13,6 +12,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Operations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The binary form of a {@link Message}: a type code, then the components in order. The channel stores the length.  */
@@ -78,7 +78,8 @@ public final class MessageCodec implements RecordFormat<Message> {
             case Message.Barrier(long number, long bucketMask, List<Integer> aliasFingerprints) -> {
                 writer.writeByte(BARRIER);
                 writer.writeVarLong(number);
-                writer.writeLong(bucketMask);writer.writeList(aliasFingerprints, (fingerprint, target) -> target.writeInt(fingerprint));
+                writer.writeLong(bucketMask);
+                writer.writeList(aliasFingerprints, (fingerprint, target) -> target.writeInt(fingerprint));
             }
             case Message.BarrierReply(long answeredNumber, long senderNumber) -> {
                 writer.writeByte(BARRIER_REPLY);
@@ -227,7 +228,8 @@ public final class MessageCodec implements RecordFormat<Message> {
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
             case REFUSED_CREDIT -> new Message.RefusedCredit(Losses.Transfer.readFrom(reader));
-            case BARRIER -> new Message.Barrier(reader.readVarLong(), reader.readLong(), reader.readList(ByteReader::readInt));
+            case BARRIER ->
+                new Message.Barrier(reader.readVarLong(), reader.readLong(), reader.readList(ByteReader::readInt));
             case BARRIER_REPLY -> new Message.BarrierReply(reader.readVarLong(), reader.readVarLong());
             case MISSING_CREDITS -> new Message.MissingCredits(reader.readVarLong());
             case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());

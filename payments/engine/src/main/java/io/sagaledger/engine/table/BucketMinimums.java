@@ -22,11 +22,17 @@ final class BucketMinimums {
     }
 
     /** Uses the low bits of the hash, because the high bits select the shard. */
-    static int getFingerprint(long shardKey) { return (int) Hashing.komihash5_0().hashLongToLong(shardKey); }
+    static int getFingerprint(long shardKey) {
+        return (int) Hashing.komihash5_0().hashLongToLong(shardKey);
+    }
 
-private static int getBucket(long account) { return getFingerprint(account) & (Long.SIZE - 1); }
+    private static int getBucket(long account) {
+        return getFingerprint(account) & (Long.SIZE - 1);
+    }
 
-static long toBucketMask(int fingerprint) { return 1L << (fingerprint & (Long.SIZE - 1)); }
+    static long toBucketMask(int fingerprint) {
+        return 1L << (fingerprint & (Long.SIZE - 1));
+    }
 
     static long getBucketMask(long account) {
         return 1L << getBucket(account);

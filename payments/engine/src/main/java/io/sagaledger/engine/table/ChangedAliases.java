@@ -1,9 +1,10 @@
 package io.sagaledger.engine.table;
 
-import java.util.Arrays;
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.message.Message;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Message;
+import java.util.Arrays;
+
 /**
  * The aliases of each shard's latest barrier that had any. An attestation in flight is seldom more than one barrier behind, so changing
  * many aliases then invalidates no attestation of another alias or of an account. Earlier barriers are reduced to their buckets.
@@ -29,17 +30,21 @@ final class ChangedAliases {
 
     /** Returns whether the latest barrier of {@code shard} invalidates an attestation with {@code attestedNumber}. */
     boolean hasChanged(int shard, long shardKey, long attestedNumber) {
-        return attestedNumber < barrierNumbers[shard] && Arrays.binarySearch(fingerprintsByShard[shard], BucketMinimums.getFingerprint(shardKey)) >= 0;
+        return attestedNumber < barrierNumbers[shard]
+                && Arrays.binarySearch(fingerprintsByShard[shard], BucketMinimums.getFingerprint(shardKey)) >= 0;
     }
 
     void applyBarrier(int shard, Message.Barrier barrier) {
         if (barrier.aliasFingerprints().isEmpty()) {
             return;
         }
-        long bucketMask = Arrays.stream(fingerprintsByShard[shard]).mapToLong(BucketMinimums::toBucketMask).reduce(0, (left, right) -> left | right);
+        long bucketMask = Arrays.stream(fingerprintsByShard[shard])
+                .mapToLong(BucketMinimums::toBucketMask)
+                .reduce(0, (left, right) -> left | right);
         minimumNumbers.raiseMinimums(shard, barrierNumbers[shard], bucketMask);
         barrierNumbers[shard] = barrier.number();
-        fingerprintsByShard[shard] = barrier.aliasFingerprints().stream().mapToInt(Integer::intValue).toArray();
+        fingerprintsByShard[shard] =
+                barrier.aliasFingerprints().stream().mapToInt(Integer::intValue).toArray();
     }
 
     /** Forgets a barrier that {@code shard} may have lost. The caller replaces the minimums. */

@@ -1,14 +1,14 @@
 package io.sagaledger.engine.table;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
-import io.sagaledger.model.AliasHash;
-import java.util.List;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.Message;
+import io.sagaledger.model.AliasHash;
 import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
@@ -38,7 +38,7 @@ public final class CreditBarriers {
     private final BucketMinimums minimumSequences;
 
     private final Fences fences = new Fences();
-private final ChangedAliases changedAliases;
+    private final ChangedAliases changedAliases;
 
     /** By shard, the latest barrier of this shard that it has answered. */
     private final long[] repliedNumbers;
@@ -55,8 +55,8 @@ private final ChangedAliases changedAliases;
     /** The buckets of the fences that need the next barrier. */
     private long unsentBucketMask;
 
-/** The fingerprints of the fenced aliases that need the next barrier. */
-private final SortedSet<Integer> unsentAliases = new TreeSet<>();
+    /** The fingerprints of the fenced aliases that need the next barrier. */
+    private final SortedSet<Integer> unsentAliases = new TreeSet<>();
 
     /** The barrier that must be complete before this shard confirms its settings, or 0. */
     private long flushNumber;
@@ -66,7 +66,8 @@ private final SortedSet<Integer> unsentAliases = new TreeSet<>();
         this.lastSagaSequence = lastSagaSequence;
         int shardCount = context.getSharding().shardCount();
         minimumNumbers = new BucketMinimums(shardCount);
-        minimumSequences = new BucketMinimums(shardCount);changedAliases = new ChangedAliases(minimumNumbers, shardCount);
+        minimumSequences = new BucketMinimums(shardCount);
+        changedAliases = new ChangedAliases(minimumNumbers, shardCount);
         repliedNumbers = new long[shardCount];
         laggingShardCount = shardCount;
     }
@@ -87,11 +88,12 @@ private final SortedSet<Integer> unsentAliases = new TreeSet<>();
     }
 
     /** Returns whether an attestation of {@code alias} with {@code attestedNumber} may start a transfer. */
-public boolean isCurrent(int aliasShard, AliasHash alias, long attestedNumber) {
-return isCurrent(aliasShard, alias.getShardKey(), attestedNumber) && !changedAliases.hasChanged(aliasShard, alias.getShardKey(), attestedNumber);
-}
+    public boolean isCurrent(int aliasShard, AliasHash alias, long attestedNumber) {
+        return isCurrent(aliasShard, alias.getShardKey(), attestedNumber)
+                && !changedAliases.hasChanged(aliasShard, alias.getShardKey(), attestedNumber);
+    }
 
-/** Returns whether an attestation of {@code payee} that was valid at the start of the saga {@code sagaSequence} still is. */
+    /** Returns whether an attestation of {@code payee} that was valid at the start of the saga {@code sagaSequence} still is. */
     public boolean isUnchangedSince(int payeeShard, long payee, long sagaSequence) {
         return minimumSequences.isReached(payeeShard, payee, sagaSequence);
     }
@@ -109,8 +111,10 @@ return isCurrent(aliasShard, alias.getShardKey(), attestedNumber) && !changedAli
         context.getStateHash().add(shardKey, requiredNumber);
         if (requiredNumber > barrierNumber) {
             if (AliasHash.isShardKey(shardKey) && unsentAliases.size() < ChangedAliases.MAX_COUNT_PER_BARRIER) {
-unsentAliases.add(BucketMinimums.getFingerprint(shardKey));
-} else { unsentBucketMask |= BucketMinimums.getBucketMask(shardKey); }
+                unsentAliases.add(BucketMinimums.getFingerprint(shardKey));
+            } else {
+                unsentBucketMask |= BucketMinimums.getBucketMask(shardKey);
+            }
             if (context.getTimeMillis() - lastBarrierMillis >= MIN_INTERVAL_MILLIS || repliedNumbers.length == 1) {
                 sendBarrier();
             }
@@ -145,10 +149,12 @@ unsentAliases.add(BucketMinimums.getFingerprint(shardKey));
     }
 
     private void sendBarrier() {
-        var barrier = new Message.Barrier(++barrierNumber, unsentBucketMask, List.copyOf(unsentAliases)); if (unsentBucketMask != 0 || !unsentAliases.isEmpty()) {
+        var barrier = new Message.Barrier(++barrierNumber, unsentBucketMask, List.copyOf(unsentAliases));
+        if (unsentBucketMask != 0 || !unsentAliases.isEmpty()) {
             lastBarrierMillis = context.getTimeMillis();
         }
-        unsentBucketMask = 0;unsentAliases.clear();
+        unsentBucketMask = 0;
+        unsentAliases.clear();
         for (int shard = 0; shard < repliedNumbers.length; shard++) {
             if (shard != context.getShard()) {
                 context.sendMessage(shard, barrier);
@@ -168,7 +174,11 @@ unsentAliases.add(BucketMinimums.getFingerprint(shardKey));
         minimumNumbers.raiseMinimums(payeeShard, barrier.number(), barrier.bucketMask());
         minimumSequences.raiseMinimums(payeeShard, lastSagaSequence.getAsLong() + 1, barrier.bucketMask());
         changedAliases.applyBarrier(payeeShard, barrier);
-context.getStateHash().add(barrier.number(), barrier.bucketMask() + barrier.aliasFingerprints().hashCode()); }
+        context.getStateHash()
+                .add(
+                        barrier.number(),
+                        barrier.bucketMask() + barrier.aliasFingerprints().hashCode());
+    }
 
     public void applyReply(int sourceShard, Message.BarrierReply reply) {
         if (minimumNumbers.getGreatestMinimum(sourceShard) == UNKNOWN_MINIMUM) {
@@ -208,7 +218,8 @@ context.getStateHash().add(barrier.number(), barrier.bucketMask() + barrier.alia
     public void applyChannelReset(int peerShard) {
         if (context.getRules().sendsIrrevocableCredits()) {
             applyResumption(peerShard);
-            minimumNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);changedAliases.clearShard(peerShard);
+            minimumNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);
+            changedAliases.clearShard(peerShard);
             context.sendMessage(peerShard, new Message.Barrier(barrierNumber, BucketMinimums.ALL_BUCKETS, List.of()));
         }
     }
@@ -222,7 +233,9 @@ context.getStateHash().add(barrier.number(), barrier.bucketMask() + barrier.alia
             Arrays.stream(repliedNumbers).forEach(writer::writeVarLong);
             fences.writeTo(writer);
             minimumNumbers.writeTo(writer);
-            minimumSequences.writeTo(writer);changedAliases.writeTo(writer); writer.writeList(unsentAliases, (fingerprint, target) -> target.writeInt(fingerprint));
+            minimumSequences.writeTo(writer);
+            changedAliases.writeTo(writer);
+            writer.writeList(unsentAliases, (fingerprint, target) -> target.writeInt(fingerprint));
         }
     }
 
@@ -236,7 +249,9 @@ context.getStateHash().add(barrier.number(), barrier.bucketMask() + barrier.alia
             updateCompleteNumber();
             fences.restore(reader);
             minimumNumbers.restore(reader);
-            minimumSequences.restore(reader);changedAliases.restore(reader); unsentAliases.addAll(reader.readList(ByteReader::readInt));
+            minimumSequences.restore(reader);
+            changedAliases.restore(reader);
+            unsentAliases.addAll(reader.readList(ByteReader::readInt));
         }
     }
 }

@@ -6,6 +6,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
@@ -89,7 +90,7 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
 
     /** Returns why {@code original} has no money to return, or null. {@code action} is {@code refund} or {@code recall}. */
     static Response.@Nullable Problem checkOriginal(Response.Transfer original, String action) {
-        if (original.payer() == 0 || original.payee() == 0) {
+        if (original.payer() == 0 || original.kind() == TransferKind.WITHDRAWAL) {
             return new Response.Problem(
                     ErrorCode.INVALID_STATE, "a deposit, withdrawal or fee sweep cannot be %sed".formatted(action));
         }
