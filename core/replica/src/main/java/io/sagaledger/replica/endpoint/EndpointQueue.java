@@ -48,12 +48,13 @@ final class EndpointQueue {
     private static final int OVERDUE_POST_PART_COUNT = 16;
 
     private static final int MIN_PURGE_SIZE = 4096;
+    private static final long UNKNOWN_NANOS = -1;
 
     /** An endpoint that takes this long decides while the post is open. */
     private static final long SLOW_RESPONSE_NANOS = 500_000_000;
 
     /** The range of the deadlines in one post of repeated requests. A narrower one would need more connections than an endpoint gets. */
-    private static final long COHORT_MILLIS = 128;
+    private static final long COHORT_MILLIS = 64;
 
     private enum PostKind {
         UNPACED,
@@ -165,7 +166,11 @@ final class EndpointQueue {
     private int suspectCallLimit = 1;
 
     private boolean lastPostHadNewCalls;
-    private boolean respondsSlowly;
+
+    /** Of the last post with new requests, or {@link #UNKNOWN_NANOS}. */
+    private long responseNanos = UNKNOWN_NANOS;
+
+    private boolean hasInheritedCalls;
 
     EndpointQueue(HostContext context, EndpointScheduler scheduler) {
         this.context = context;
@@ -177,6 +182,7 @@ final class EndpointQueue {
     }
 
     void addResumedCall(ScheduledCall call) {
+        hasInheritedCalls = true;
         resumedCalls.add(call);
     }
 
@@ -224,7 +230,7 @@ final class EndpointQueue {
             if (lastPostHadNewCalls) {
                 takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             }
-            if (respondsSlowly
+            if (mayRespondSlowly()
                     && backoffNanos == 0
                     && unpacedCallCount < MAX_UNPACED_CALLS
                     && calls.stream().allMatch(ScheduledCall::isLostRequest)) {
@@ -234,6 +240,11 @@ final class EndpointQueue {
             }
         }
         return hasUnsentCalls() ? getPostDueNanos() : Long.MAX_VALUE;
+    }
+
+    /** A node that has just returned takes its shards back before it has any response. */
+    private boolean mayRespondSlowly() {
+        return responseNanos == UNKNOWN_NANOS ? hasInheritedCalls : responseNanos >= SLOW_RESPONSE_NANOS;
     }
 
     /**
@@ -408,7 +419,7 @@ final class EndpointQueue {
         backoffNanos = 0;
         splitsSinceSuccess = 0;
         if (post.kind != PostKind.COHORT && !post.calls.getFirst().call().isNotice()) {
-            respondsSlowly = context.getNowNanos() - post.startNanos >= SLOW_RESPONSE_NANOS;
+            responseNanos = context.getNowNanos() - post.startNanos;
         }
         resumedCallLimit =
                 resumedCalls.isEmpty() ? Integer.MAX_VALUE : Math.max(resumedCallLimit, 2 * post.calls.size());

@@ -124,12 +124,14 @@ class EndpointQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 1, NEW", "900, 2, NONE"})
+    @CsvSource({"100, 1, NEW", "900, 2, NONE", "0, 2, NONE"})
     void keepsInheritedRequestsToASlowEndpointApartFromYoungerOnes(
             int responseMillis, int postCount, EndpointBatch.MergeGroup group) {
-        scheduler.addNewCall(owner, new Call(1, 0));
-        advanceTime(responseMillis);
-        posts.removeFirst().answer(_ -> new EndpointBatch.Outcome(true, null));
+        if (responseMillis > 0) {
+            scheduler.addNewCall(owner, new Call(1, 0));
+            advanceTime(responseMillis);
+            posts.removeFirst().answer(_ -> new EndpointBatch.Outcome(true, null));
+        }
 
         List<EndpointCall> inherited = List.of(new Call(1, 10), new Call(1, 20), new Call(1, 1_000));
         scheduler.resumeCalls(owner, inherited);
