@@ -589,9 +589,9 @@ final class BenchOptions {
         if (workload != Workload.SCHEME) {
             return getParticipantCount();
         }
-        BankPopulation population = createPopulation(new AccountRange(firstAccountId, accountCount));
-        long threadCount = (long) Math.ceil(
-                getMaxRate(workload) * burstFactor * population.getOwnShare() / PAYMENTS_PER_SECOND_PER_THREAD);
+        // A generator that sends less than the others has more streams instead.
+        long threadCount = (long)
+                Math.ceil(getMaxRate(workload) * burstFactor / getGroup().count() / PAYMENTS_PER_SECOND_PER_THREAD);
         return Math.min(
                 Math.clamp(threadCount, MIN_THREAD_COUNT, MAX_PARTICIPANT_COUNT),
                 Runtime.getRuntime().availableProcessors());
