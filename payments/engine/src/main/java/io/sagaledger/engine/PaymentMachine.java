@@ -382,9 +382,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public long getHistoryCutoffMillis() {
         return Math.min(
-                Math.min(
-                        state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()),
-                        state.getClaimCutoffMillis()),
+                state.getRetention().getHistoryCutoffMillis(context.getTimeMillis()),
                 state.groups.findFirstKeyedMillis(state.getKeyCutoffMillis()));
     }
 

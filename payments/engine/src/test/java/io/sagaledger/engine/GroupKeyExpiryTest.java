@@ -53,8 +53,7 @@ class GroupKeyExpiryTest {
         cluster.advanceTime(Duration.ofHours(2).toMillis());
         cluster.changeOwners();
         assertThat(getHistoryCutoffMillis(id))
-                .isEqualTo(cluster.getTimeMillis()
-                        - Duration.ofDays(1).plusMinutes(10).toMillis());
+                .isEqualTo(cluster.getTimeMillis() - Duration.ofDays(1).toMillis());
     }
 
     private long getHistoryCutoffMillis(TransferId groupId) {

@@ -92,7 +92,8 @@ public record Retention(
 
     /** Like {@link #getKeyCutoffMillis}, for the claims of transaction ids. A key counts from the end of its transfer, and must not outlive its claim. */
     public long getClaimCutoffMillis(long timeMillis) {
-        return getKeyCutoffMillis(timeMillis) - CLAIM_MARGIN_MILLIS;
+        boolean isHistoryAsShort = setByOperator && historyHours == keyHours;
+        return getKeyCutoffMillis(timeMillis) - (isHistoryAsShort ? 0 : CLAIM_MARGIN_MILLIS);
     }
 
     /** Returns the log time before which history may be deleted at {@code timeMillis}, or {@link Long#MIN_VALUE}. */
