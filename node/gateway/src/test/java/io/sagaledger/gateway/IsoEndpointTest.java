@@ -35,7 +35,7 @@ class IsoEndpointTest extends GatewayTestBase {
                 .withParticipant(payer.withDelivery(new Delivery(false, false, false, 8, true, false, "NORTDEFFXXX")));
     }
 
-    private static String formatMessage(int transactionCount) {
+    private String formatMessage(int transactionCount) {
         String transactions = IntStream.range(0, transactionCount)
                 .mapToObj(index -> """
                 <CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>T%d</TxId></PmtId><IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>
@@ -45,7 +45,7 @@ class IsoEndpointTest extends GatewayTestBase {
         return """
                 <Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf>
                 <GrpHdr><MsgId>M</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
-                """.formatted(Instant.now(), transactionCount, transactions);
+                """.formatted(Instant.ofEpochMilli(backend.getLogTimeMillis()), transactionCount, transactions);
     }
 
     @ParameterizedTest

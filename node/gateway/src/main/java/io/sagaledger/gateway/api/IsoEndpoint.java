@@ -216,7 +216,12 @@ final class IsoEndpoint {
                 }
             }
             var translator = new TransactionTranslator(
-                    context.gateway().settings(), getSender(), message, options, context::clearFields);
+                    context.gateway().settings(),
+                    getSender(),
+                    message,
+                    options,
+                    Instant.ofEpochMilli(context.gateway().backend().getLogTimeMillis()),
+                    context::clearFields);
             new IsoExchange(context, request, translator, bytesPerTransaction).startTransactions();
         }
 

@@ -44,10 +44,10 @@ final class CreditTransferTranslator {
         this.finder = finder;
         this.fieldsFactory = fieldsFactory;
         // The shard enforces the end too, in its own time.
-        deadline = Instant.ofEpochMilli(
-                        Math.min(options.deadlineMillis(), validity.getEnd().toEpochMilli()))
+        deadline = Instant.ofEpochMilli(Math.min(
+                        options.deadlineMillis(), validity.getDeadline().toEpochMilli()))
                 .toString();
-        timeViolation = validity.hasStarted() && !validity.hasEnded() ? null : validity.createProblem();
+        timeViolation = validity.isCurrent() ? null : validity.createProblem();
     }
 
     /** Returns whether {@code transfer} can be submitted without a read. */

@@ -11,26 +11,28 @@ import java.util.Objects;
  * The period in which a message may move money: half of the key period on either side of its creation time. The keys of its first
  * execution therefore last until it ends, and a replayed message pays nothing, however old it is.
  */
-record MessageValidity(Instant creationTime, Duration tolerance) {
+record MessageValidity(Instant creationTime, Duration tolerance, Instant now) {
     /** The field of the problems. */
     private static final String ELEMENT = "CreDtTm";
 
-    static MessageValidity of(Instant creationTime, Settings settings) {
+    /** A shard refuses a deadline that is more than an hour ahead. */
+    private static final Duration MAX_DEADLINE_DELAY = Duration.ofMinutes(30);
+
+    static MessageValidity of(Instant creationTime, Settings settings, Instant now) {
         int keyHours = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT)
                 .keyHours();
-        return new MessageValidity(creationTime, Duration.ofHours(keyHours).dividedBy(2));
+        return new MessageValidity(creationTime, Duration.ofHours(keyHours).dividedBy(2), now);
     }
 
-    Instant getEnd() {
-        return creationTime.plus(tolerance);
+    /** Returns the latest start of a payment that is submitted now. */
+    Instant getDeadline() {
+        Instant end = creationTime.plus(tolerance);
+        Instant latest = now.plus(MAX_DEADLINE_DELAY);
+        return end.isBefore(latest) ? end : latest;
     }
 
-    boolean hasStarted() {
-        return !Instant.now().isBefore(creationTime.minus(tolerance));
-    }
-
-    boolean hasEnded() {
-        return !Instant.now().isBefore(getEnd());
+    boolean isCurrent() {
+        return Duration.between(creationTime, now).abs().compareTo(tolerance) < 0;
     }
 
     Response.Problem createProblem() {

@@ -39,7 +39,7 @@ record ReturnTranslator(MessageReference message, Supplier<Fields> fieldsFactory
 
     void returnPayment(
             PaymentReturn paymentReturn, Response.Transfer original, MessageValidity validity, RouteCall call) {
-        if (!validity.hasStarted() || validity.hasEnded()) {
+        if (!validity.isCurrent()) {
             call.sendView(validity.createProblem());
             return;
         }

@@ -25,6 +25,7 @@ import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.WorkClass;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +48,13 @@ public final class TransactionTranslator {
             Settings.Participant sender,
             IncomingMessage message,
             MessageOptions options,
+            Instant now,
             Supplier<Fields> fieldsFactory) {
         this.sender = sender;
         this.message = message;
         validity = message.creationTime() == null
                 ? null
-                : MessageValidity.of(message.creationTime(), settings.getNewest());
+                : MessageValidity.of(message.creationTime(), settings.getNewest(), now);
         finder = new PaymentFinder(settings, sender, message, fieldsFactory);
         creditTransfers = validity == null
                 ? null
