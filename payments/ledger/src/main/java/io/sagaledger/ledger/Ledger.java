@@ -157,8 +157,19 @@ public final class Ledger {
 
     private void indexBlocks() {
         blocks.clear();
-        for (int index = 0; index < accounts.size(); index++) {
-            blocks.addRow(getParticipantId(accounts.peekRow(index)), index);
+        for (int start = 0; start < accounts.size(); start += ParticipantBlocks.ROWS_PER_BLOCK) {
+            indexBlock(start, Math.min(accounts.size(), start + ParticipantBlocks.ROWS_PER_BLOCK));
+        }
+    }
+
+    private void indexBlock(int startIndex, int endIndex) {
+        int previousProfileIndex = -1;
+        for (int index = startIndex; index < endIndex; index++) {
+            int profileIndex = Account.getProfileIndex(accounts.peekRow(index));
+            if (profileIndex != previousProfileIndex) {
+                blocks.addRow(profiles.get(profileIndex).participantId(), index);
+                previousProfileIndex = profileIndex;
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sagaledger.cli.node;
 
+import picocli.CommandLine;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
@@ -17,12 +19,17 @@ public final class InitCommand implements Callable<Integer> {
     @Mixin
     private NewClusterOptions cluster = new NewClusterOptions();
 
-    @Option(names = "--shards", paramLabel = "N", description = "Account shards; fixed for the cluster's life.")
-    private int shardCount = 60;
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description =
+                    "Account shards; fixed for the cluster's life. Default: the first multiple of the node count from 60.",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    private @Nullable Integer shardCount;
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        cluster.createCluster(shardCount, null);
+        cluster.createCluster(shardCount != null ? shardCount : cluster.selectShardCount(), null);
         return 0;
     }
 }

@@ -64,6 +64,10 @@ public final class NewClusterOptions {
         return directory;
     }
 
+    int selectShardCount() {
+        return InitOptions.selectShardCount(nodesPerSite);
+    }
+
     private InitOptions createOptions(int shardCount, CarriedSettings carried) {
         return new InitOptions(
                 nodesPerSite,

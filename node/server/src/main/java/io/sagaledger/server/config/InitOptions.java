@@ -22,6 +22,7 @@ public record InitOptions(
         @Nullable Boolean tls,
         @Nullable Integer proxyPort) {
     private static final int PORTS_PER_NODE = 2;
+    private static final int MIN_DEFAULT_SHARDS = 60;
     private static final int LARGE_NODE_CORES = 8;
     private static final int LARGE_NODE_WORKERS = 4;
 
@@ -63,6 +64,13 @@ public record InitOptions(
                     NodeIds.of(ordinal / nodesPerSite, ordinal % nodesPerSite), host, host, apiPort, apiPort + 1));
         }
         return addresses;
+    }
+
+    /** Returns the default shard count. Nodes get shards in runs of five, so any other remainder would load them unevenly. */
+    public static int selectShardCount(int nodesPerSite) {
+        checkRange("--nodes-per-site", nodesPerSite, ClusterIdentity.MAX_NODES_PER_SITE);
+        int nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
+        return Math.ceilDiv(MIN_DEFAULT_SHARDS, nodeCount) * nodeCount;
     }
 
     /** Returns the default worker count for {@code hosts} that each have {@code coresPerHost}. It is the best of journal/cluster-results.md for 4 and 8 cores. */

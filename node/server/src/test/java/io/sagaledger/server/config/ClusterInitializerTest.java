@@ -1,5 +1,8 @@
 package io.sagaledger.server.config;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.sagaledger.replica.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,6 +70,20 @@ class ClusterInitializerTest {
     void selectsWorkerCountByCoresPerNode(int nodesPerSite, String hosts, int coresPerHost, int expectedCount) {
         assertThat(InitOptions.selectWorkerCount(nodesPerSite, List.of(hosts.split(" ", -1)), coresPerHost))
                 .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 60", "3, 60", "5, 75", "10, 100", "20, 100"})
+    void selectsShardCountThatLoadsAllNodesEvenly(int nodesPerSite, int expectedCount) {
+        int shardCount = InitOptions.selectShardCount(nodesPerSite);
+        Topology topology = Topology.createUniform(shardCount, nodesPerSite, 1);
+
+        assertThat(shardCount).isEqualTo(expectedCount);
+        assertThat(IntStream.range(0, shardCount)
+                        .boxed()
+                        .collect(Collectors.groupingBy(shard -> topology.getNode(shard, 0), Collectors.counting()))
+                        .values())
+                .containsOnly((long) shardCount / nodesPerSite);
     }
 
     @Test

@@ -26,7 +26,7 @@ final class RowCodec {
         }
     }
 
-    long[] readRow(ByteReader reader) {
+    void readRow(ByteReader reader, long[] target, int offset) {
         long changedMask = reader.readVarLong();
         if ((changedMask >>> previous.length) != 0) {
             throw new MalformedDataException(
@@ -35,6 +35,9 @@ final class RowCodec {
         for (long mask = changedMask; mask != 0; mask &= mask - 1) {
             previous[Long.numberOfTrailingZeros(mask)] += reader.readSignedVarLong();
         }
-        return previous;
+        // An array copy would wait for the stores above, because it loads several columns at once.
+        for (int column = 0; column < previous.length; column++) {
+            target[offset + column] = previous[column];
+        }
     }
 }

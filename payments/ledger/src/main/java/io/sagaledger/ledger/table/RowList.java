@@ -104,13 +104,18 @@ public final class RowList {
         int usedRowCount = size - (pageIndex << pageShift);
         capacity = pageIndex << pageShift;
         if (usedRowCount > 0) {
-            int rowCount = Math.max(INITIAL_PAGE_ROWS, Integer.highestOneBit(2 * usedRowCount - 1));
+            int rowCount = getPageCapacity(usedRowCount);
             long[] page = new long[rowCount * columnCount];
             System.arraycopy(pages.peekPage(pageIndex), 0, page, 0, usedRowCount * columnCount);
             pages.setPage(pageIndex++, page);
             capacity += rowCount;
         }
         pages.removePagesFrom(pageIndex);
+    }
+
+    /** Returns the rows of a page that has grown to {@code usedRowCount}. */
+    private static int getPageCapacity(int usedRowCount) {
+        return Math.max(INITIAL_PAGE_ROWS, Integer.highestOneBit(2 * usedRowCount - 1));
     }
 
     TableScan startScan(Consumer<Row> action) {
@@ -123,11 +128,27 @@ public final class RowList {
 
     /** Loads a snapshot into this empty list. */
     public void restore(ChunkReader chunks) {
-        restore(chunks, columnCount, Row::copyFrom);
+        int rowCount = TableSnapshot.readRowCount(chunks);
+        RowCodec codec = new RowCodec(columnCount);
+        while (size < rowCount) {
+            int pageRowCount = Math.min(rowCount - size, 1 << pageShift);
+            long[] page = new long[getPageCapacity(pageRowCount) * columnCount];
+            for (int offset = 0; offset < pageRowCount * columnCount; offset += columnCount) {
+                codec.readRow(chunks.beginItem(), page, offset);
+            }
+            pages.setPage(size >>> pageShift, page);
+            size += pageRowCount;
+            capacity += page.length / columnCount;
+        }
     }
 
     /** Loads a snapshot whose rows have another layout. {@code converter} fills a row of zeros from the stored columns. */
     void restore(ChunkReader chunks, int storedColumnCount, BiConsumer<Row, long[]> converter) {
-        TableSnapshot.readRows(chunks, storedColumnCount, values -> converter.accept(get(appendRow()), values));
+        RowCodec codec = new RowCodec(storedColumnCount);
+        long[] values = new long[storedColumnCount];
+        for (int remainingCount = TableSnapshot.readRowCount(chunks); remainingCount > 0; remainingCount--) {
+            codec.readRow(chunks.beginItem(), values, 0);
+            converter.accept(get(appendRow()), values);
+        }
     }
 }

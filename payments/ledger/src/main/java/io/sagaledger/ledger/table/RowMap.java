@@ -156,12 +156,13 @@ public final class RowMap {
     /** Loads a snapshot into this empty table. */
     public void restore(ChunkReader chunks) {
         chunks.beginItem().readList(page -> page.readVarLong() + page.readVarLong());
-        TableSnapshot.readRows(
-                chunks, columnCount, values -> rows.get(rows.appendRow()).copyFrom(values));
+        rows.restore(chunks);
         // A separate loop over an index of the final size takes a quarter of the time, because its cache misses
         // overlap.
         int[] tags = new int[size()];
-        Arrays.setAll(tags, rowIndex -> hashKey(peekRow(rowIndex).get(KEY_COLUMN)));
+        for (int rowIndex = 0; rowIndex < tags.length; rowIndex++) {
+            tags[rowIndex] = hashKey(rows.peekValue(rowIndex, KEY_COLUMN));
+        }
         index.addConsecutiveSlots(tags);
         lastSlot = probeIndex(lastKey);
     }

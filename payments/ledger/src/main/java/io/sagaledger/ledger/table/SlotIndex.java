@@ -17,6 +17,7 @@ public final class SlotIndex {
     private static final int SHRINK_DIVISOR = 3;
     private static final int MIN_CAPACITY = 4;
     private static final int PREFETCHED_BUCKET_COUNT = 6;
+    private static final int INSERTS_PER_PREFETCH = 256;
 
     private final int maxLoadPercent;
 
@@ -26,6 +27,10 @@ public final class SlotIndex {
     private final int[] capacities;
 
     private final int[] sizes;
+
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
 
     /** Creates an empty index; {@code segmentCount} is a power of two. */
     public SlotIndex(int segmentCount, int maxLoadPercent) {
@@ -79,8 +84,19 @@ public final class SlotIndex {
         for (int segment = 0; segment < segments.length; segment++) {
             resizeSegment(segment);
         }
-        for (int slot = 1; slot <= tags.length; slot++) {
-            insertBucket(toBucket(tags[slot - 1], slot));
+        for (int start = 0; start < tags.length; start += INSERTS_PER_PREFETCH) {
+            addSlotRange(tags, start, Math.min(tags.length, start + INSERTS_PER_PREFETCH));
+        }
+    }
+
+    private void addSlotRange(int[] tags, int startIndex, int endIndex) {
+        long sum = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            sum += getSegment(tags[index])[getHomePosition(tags[index])];
+        }
+        prefetchSink = sum;
+        for (int index = startIndex; index < endIndex; index++) {
+            insertBucket(toBucket(tags[index], index + 1));
         }
     }
 

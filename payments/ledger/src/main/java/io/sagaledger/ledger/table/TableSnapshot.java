@@ -45,12 +45,8 @@ public final class TableSnapshot implements SnapshotPart {
         forEachRow(row -> codec.writeRow(row, chunks.beginItem()));
     }
 
-    /** Passes each row that {@link #writeTo} wrote to {@code action}, in a reused array. */
-    static void readRows(ChunkReader chunks, int columnCount, Consumer<long[]> action) {
-        int rowCount = chunks.beginItem().readVarInt();
-        RowCodec codec = new RowCodec(columnCount);
-        for (int index = 0; index < rowCount; index++) {
-            action.accept(codec.readRow(chunks.beginItem()));
-        }
+    /** Reads the start of what {@link #writeTo} wrote. Each row follows as an item for a {@link RowCodec}. */
+    static int readRowCount(ChunkReader chunks) {
+        return chunks.beginItem().readVarInt();
     }
 }
