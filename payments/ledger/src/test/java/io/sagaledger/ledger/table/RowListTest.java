@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +85,26 @@ class RowListTest {
             }
         }
         checks.forEach(Runnable::run);
+    }
+
+    /** The first write count stays within the rows that a page saves. */
+    @ParameterizedTest
+    @CsvSource({"20, false", "5000, true"})
+    void scansTheRowsOfOneInstant(int writeCount, boolean writerVisitsRows) {
+        RowList list = createList(10_000);
+        List<Long> visitedValues = new ArrayList<>();
+        TableScan scan = list.startScan(row -> visitedValues.add(row.get(VALUE_COLUMN)));
+        var random = new SplittableRandom(1);
+        list.get(list.appendRow()).set(VALUE_COLUMN, -1);
+        for (int write = 0; write < writeCount; write++) {
+            list.get(random.nextInt(random.nextBoolean() ? 3 : list.size())).set(VALUE_COLUMN, -1);
+        }
+        assertThat(!visitedValues.isEmpty()).isEqualTo(writerVisitsRows);
+
+        scan.finishScan();
+
+        assertThat(visitedValues.stream().sorted().toList())
+                .isEqualTo(LongStream.range(0, 10_000).boxed().toList());
     }
 
     private static RowList createList(int rowCount) {
