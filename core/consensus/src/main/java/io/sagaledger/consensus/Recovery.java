@@ -240,12 +240,15 @@ final class Recovery {
     private void selectSource() {
         target = state.log.getLastId();
         fetchCursor = target;
-        replies.forEach((site, reply) -> {
-            if (!target.isAtLeast(reply.last())) {
+        // Groups prefer different peers among those with equal logs, because each link limits the rate of such copies.
+        for (int offset = 0; offset < SITE_COUNT; offset++) {
+            int site = (state.group + offset) % SITE_COUNT;
+            Message.RecoveryReply reply = replies.get(site);
+            if (reply != null && !target.isAtLeast(reply.last())) {
                 target = reply.last();
                 sourceSite = site;
             }
-        });
+        }
     }
 
     private void fetchLog() {

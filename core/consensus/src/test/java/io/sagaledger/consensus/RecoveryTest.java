@@ -1,5 +1,7 @@
 package io.sagaledger.consensus;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -50,6 +52,29 @@ class RecoveryTest {
         assertThat(members.get(2).statuses.get(0).hasQuorum()).isTrue();
         cluster.healNetwork();
         checkProgress();
+    }
+
+    @Test
+    void copiesEqualLogsFromAllPeers() {
+        var idle = TestCluster.startBalanced(1, NodeIds.SITE_COUNT);
+        int entryCount = 3;
+        idle.payloadBytes = 1_000;
+        for (int group = 0; group < NodeIds.SITE_COUNT; group++) {
+            idle.commitEntries(group, entryCount);
+        }
+        idle.runUntil(idle::isConverged);
+        Set<Integer> sources = new HashSet<>();
+        idle.dropsDataFrame = (source, destination, frame) -> {
+            if (destination == 2 && frame.length > idle.payloadBytes) {
+                sources.add(source);
+            }
+            return false;
+        };
+
+        idle.getNode(2).restartWithDisk(new TestDisk(), DiskState.LOST);
+        idle.runUntil(idle::isConverged);
+
+        assertThat(sources).containsExactlyInAnyOrder(0, 1, 3, 4);
     }
 
     @Test
