@@ -55,7 +55,7 @@ class RecoveryTest {
     }
 
     @Test
-    void copiesEqualLogsFromAllPeers() {
+    void copiesEqualLogsFromAllPeersOfTheQuorum() {
         var idle = TestCluster.startBalanced(1, NodeIds.SITE_COUNT);
         int entryCount = 3;
         idle.payloadBytes = 1_000;
@@ -74,7 +74,7 @@ class RecoveryTest {
         idle.getNode(2).restartWithDisk(new TestDisk(), DiskState.LOST);
         idle.runUntil(idle::isConverged);
 
-        assertThat(sources).containsExactlyInAnyOrder(0, 1, 3, 4);
+        assertThat(sources).containsExactlyInAnyOrder(0, 1, 3);
     }
 
     @Test
