@@ -90,6 +90,8 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [One memory budget for the gateway](memory-budget.md)
 - [One memory plan](memory-plan.md)
 - [The memory of waiting snapshots](snapshot-memory.md)
+- [Shards of ten million accounts and more](large-shards.md)
+- [The time of a restart](restart-time.md)
 
 ## Storage, archive and backup
 

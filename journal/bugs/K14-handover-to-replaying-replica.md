@@ -32,11 +32,12 @@ The host's other cores were overloaded.
 The majority counts only once a node's API reports it. In the second run each node had 0.3 cores, its API listened after 32 s, and its links timed out repeatedly. Even a first start without data took 26 s.
 All violations of the third run, and 721 of the second, are sagas that exceeded the 30 s. The other 65 are 22 holds that were still crediting at the final lookup, and their 43 accounts, which had changed by the time of the balance check.
 
-## What remains
+## The replay
 
-The promise is still broken on few cores. Checkpoints bound the log in bytes and not in replay time, and no shard serves before its replay ends. Only a faster start or more frequent checkpoints can shorten that, and neither was tried, because both are work on speed.
+The test below still needed 54 s, because a replica that catches up gets its entries in a window of a 64th, which protects the requests of other shards. It now gets the
+whole window until it or a majority of its group has been current. [restart-time.md](../restart-time.md) has the other changes. No shard serves before its replay ends, so the time still depends on the cores.
 
 ## Tests
 
 `ReplayHandoverTest`, `ResumptionTrackerTest` and `GenerationTest.copiesFromAnotherPeerIfTheSourceFailsAfterRebootsWithOneSiteAway`.
-`SlowReplayScenarioTest.finishesInterruptedSagasWithTheDefaultCheckpointInterval` is expected to fail: its slow workers need 54 s, and 5 s with a short log.
+`SlowReplayScenarioTest.finishesInterruptedSagasWithTheDefaultCheckpointInterval` failed before that change.

@@ -1,10 +1,10 @@
 package io.sagaledger.cli.node;
 
-import picocli.CommandLine;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -22,7 +22,7 @@ public final class Checkpointer {
     /** Bounds the share of checkpoints in the bytes written. A higher ratio lengthens the replay at a restart (journal/columnar-history.md). */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 6;
     /** Bounds that replay for a large shard, whose checkpoints then take a greater share (journal/restart-time.md). */
-    private static final long MAX_PROPORTIONAL_LOG_BYTES = 96 << 20;
+    private static final long MAX_PROPORTIONAL_LOG_BYTES = 64 << 20;
     /** Approximates what an entry costs in memory and in the WAL beyond its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 

@@ -94,7 +94,7 @@ class CheckpointerTest {
 
     /** The store was opened with a checkpoint, as after a restart. Each replica adds up to half to the expected log. */
     @ParameterizedTest
-    @CsvSource({"12, 72", "300, 96"})
+    @CsvSource({"8, 48", "300, 64"})
     void waitsForSeveralTimesAsMuchLogAsTheLastCheckpointHadUpToALimit(long checkpointMebibytes, int logMebibytes) {
         ReplicatedStateMachine machine = Stubs.createMachine(() -> 0);
         AtomicInteger checkpointCount = new AtomicInteger();

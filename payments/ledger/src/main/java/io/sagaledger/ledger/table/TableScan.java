@@ -1,12 +1,12 @@
 package io.sagaledger.ledger.table;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.Arrays;
 import io.sagaledger.codec.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**

@@ -57,7 +57,8 @@ public final class LargeShardBenchmark {
                 batchStartNanos = nowNanos;
             }
         }
-        System.out.printf("creation: %d ms, longest pause %d ms%n", getElapsedMillis(startNanos), maxBatchNanos / 1_000_000);
+        System.out.printf(
+                "creation: %d ms, longest pause %d ms%n", getElapsedMillis(startNanos), maxBatchNanos / 1_000_000);
     }
 
     private List<byte[]> writeCheckpoint() {
@@ -82,7 +83,9 @@ public final class LargeShardBenchmark {
             maxLagNanos = Math.max(maxLagNanos, System.nanoTime() - dueNanos);
         }
         result.join();
-        System.out.printf("%s: %d ms, worker's greatest lag %d ms%n", name, getElapsedMillis(startNanos), maxLagNanos / 1_000_000);
+        System.out.printf(
+                "%s: %d ms, worker's greatest lag %d ms%n",
+                name, getElapsedMillis(startNanos), maxLagNanos / 1_000_000);
     }
 
     private static void restoreLedger(List<byte[]> chunks) {
