@@ -9,9 +9,13 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +82,24 @@ class RecallRecoveryTest {
         assertProblem(fixture.acceptRecall(recall, 0), ErrorCode.INVALID_STATE);
         fixture.acceptRecall(recall, 300);
         fixture.assertReturnedAmount(AMOUNT);
+    }
+
+    @Test
+    void movesNoMoneyAfterTheOperatorHasBookedTheLostDebit() {
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        Response.Transfer lost = fixture.openRecall("recall");
+        fixture.acceptRecall(lost, 200);
+        recoverCluster(rollback);
+        new TestRouteCall(
+                        cluster,
+                        Principal.OPERATOR,
+                        BeginLossBooking.SPEC,
+                        Map.of(Field.ID, lost.id().toApiString(), Field.ACCOUNT, PAYEE))
+                .awaitResult();
+
+        assertThat(fixture.openRecall("recall").capturedAmount()).isEqualTo(200);
+        fixture.assertReturnedAmount(200);
+        assertThat(fixture.openRecall("rest").amount()).isEqualTo(300);
     }
 
     private void recoverCluster(Runnable rollback) {

@@ -10,11 +10,13 @@ import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -224,6 +226,36 @@ class RecallTest {
         fixture.acceptRecall(recall, 1);
         fixture.assertReturnedAmount(1);
         assertProblem(fixture.requestRecall("late"), ErrorCode.INVALID_STATE);
+    }
+
+    @Test
+    void answersARetryAndAnAcceptAfterRetentionHasDeletedTheOriginal() {
+        Response.Transfer recall = fixture.openRecall("recall");
+        cluster.getOwner(original.id().shard()).history.dropAllRecords();
+
+        assertThat(fixture.requestRecall("recall")).isEqualTo(recall);
+        fixture.acceptRecall(recall, 1);
+        assertProblem(fixture.requestRecall("other"), ErrorCode.TRANSFER_NOT_FOUND);
+        fixture.assertReturnedAmount(1);
+    }
+
+    @Test
+    void storesTheTextsOfARefundAndComparesThemInARetry() {
+        CreateRefund plain = cluster.createRefund("refund", original, 1, "MD06");
+        var attributes = TransferAttributes.ofRefund(Metadata.of(Map.of("a", "b")), "MD06");
+        CreateRefund described = plain.withDetails("Return 1", attributes);
+
+        Response.Transfer refund = cluster.runSaga(described);
+
+        assertThat(List.of(refund.reference(), refund.attributes())).containsExactly("Return 1", attributes);
+        assertThat(cluster.submitRequest(described)).isEqualTo(refund);
+        assertProblem(
+                cluster.submitRequest(plain.withDetails("Return 2", attributes)), ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertProblem(
+                cluster.submitRequest(plain.withDetails("Return 1", plain.attributes())),
+                ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertThat(List.of(plain.getMinFeatureLevel(), described.getMinFeatureLevel()))
+                .containsExactly(3, 5);
     }
 
     @Test
