@@ -52,7 +52,7 @@ final class RecallWorkload {
                     TransferAttributes.ofRefund(Metadata.EMPTY, "FRAD"));
             for (int attemptCount = random.nextInt(1, 3); attemptCount > 0; attemptCount--) {
                 client.scheduleRequest(
-                        random.nextLong(count * count * SPREAD_NANOS),
+                        random.nextLong(SPREAD_NANOS * count * count),
                         fixture.choosePrincipal(original.payer()),
                         request,
                         operation -> {
