@@ -121,7 +121,7 @@ final class DegradationDetector {
         return stragglers;
     }
 
-    /** Returns whether a request is faster at the nearest other site. A straggler's mean delay is a half to a quarter of its peaks. */
+    /** Returns whether a lookup is faster at the nearest other site. A straggler's mean delay is a half to a quarter of its peaks. */
     boolean needsBypass() {
         return backoff.isActive()
                 || (stragglers.isStraggler() && stragglers.getRecentDelayMillis() > 2 * quality.roundTripMillis());

@@ -10,7 +10,7 @@ package io.sagaledger.consensus;
  * @param connectedSiteMask a bit for this site, and for each one with which it exchanges frames in both directions
  * @param servingSiteMask those of {@code connectedSiteMask} whose replica {@linkplain Health#canServe serves}
  * @param degradedSiteMask a bit for each other site whose node is degraded
- * @param bypassed whether routers should prefer another site's replica. A straggler whose delay is less than that detour is not bypassed.
+ * @param bypassed whether even lookups should prefer another site's replica. A straggler whose delay is less than that detour is not bypassed.
  */
 public record GroupStatus(
         long term,

@@ -214,6 +214,24 @@ class RoutingScenarioTest {
     }
 
     @Test
+    void sendsRequestsAroundAReplicaThatPausesBriefly() {
+        SimulatedNode replica = scenario.getNode("s3n1");
+        for (int cycle = 0; cycle < 80; cycle++) {
+            scenario.submitRequest("s3n2", new GetAccount(payer, true));
+            replica.pauseProcess();
+            scenario.runFor(SECOND / 20);
+            replica.resumeProcess();
+            scenario.runFor(SECOND / 40);
+        }
+        replica.pauseProcess();
+
+        Operation read = scenario.submitRequest("s3n2", new GetAccount(payer, true));
+        scenario.runFor(SECOND / 4);
+
+        assertThat(read.isDone()).isTrue();
+    }
+
+    @Test
     void relaysAroundADegradedSourceBeforeItStallsAgain() {
         SimulatedNode source = scenario.getNode("s1n1");
         source.pauseProcess();

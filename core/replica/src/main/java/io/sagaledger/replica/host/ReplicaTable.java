@@ -1,11 +1,13 @@
 package io.sagaledger.replica.host;
 
 import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.LocalReplicas;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +25,7 @@ final class ReplicaTable implements LocalReplicas {
     /** The router tests these for every call, which must not read every replica. */
     private final BitSet quorumShards = new BitSet();
 
+    private final BitSet undegradedShards = new BitSet();
     private final BitSet unbypassedShards = new BitSet();
     private final BitSet stationaryShards = new BitSet();
 
@@ -43,6 +46,7 @@ final class ReplicaTable implements LocalReplicas {
             replicasByShard[shard] = null;
             replicas.remove(replica);
             quorumShards.clear(shard);
+            undegradedShards.clear(shard);
             unbypassedShards.clear(shard);
             stationaryShards.clear(shard);
             replica.close();
@@ -95,6 +99,7 @@ final class ReplicaTable implements LocalReplicas {
         ShardReplica replica = findReplica(shard);
         if (replica != null) {
             quorumShards.set(shard, status.hasQuorum());
+            undegradedShards.set(shard, status.health().compareTo(Health.DEGRADED) < 0);
             unbypassedShards.set(shard, !status.bypassed());
             replica.onStatusChanged(status);
         }
@@ -112,7 +117,10 @@ final class ReplicaTable implements LocalReplicas {
     }
 
     @Override
-    public boolean isBypassed() {
-        return unbypassedShards.isEmpty() && !replicas.isEmpty();
+    public WorkerCondition getCondition() {
+        if (!undegradedShards.isEmpty() || replicas.isEmpty()) {
+            return WorkerCondition.HEALTHY;
+        }
+        return unbypassedShards.isEmpty() ? WorkerCondition.BYPASSED : WorkerCondition.SLOW;
     }
 }

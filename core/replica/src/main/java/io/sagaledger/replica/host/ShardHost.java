@@ -43,6 +43,7 @@ import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -259,10 +260,8 @@ public final class ShardHost implements ConsensusListener {
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
         switch (type) {
-            case PING -> link.onPing(replicas.isBypassed());
-            case PONG ->
-                link.onPong(
-                        message.readVarLong(), message.readVarLong(), message.hasRemaining() && message.readBoolean());
+            case PING -> link.onPing(replicas.getCondition());
+            case PONG -> link.onPong(message.readVarLong(), message.readVarLong(), WorkerCondition.readFrom(message));
             case CALL -> callServer.onCall(link, shard, message);
             case REPLY -> router.onReply(link, message);
             case CHANNEL_ROWS -> channels.onRows(link, message);

@@ -1,6 +1,7 @@
 package io.sagaledger.replica.routing;
 
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.function.Consumer;
 
 /** The replicas on the worker of a {@link Router}. */
@@ -17,6 +18,5 @@ public interface LocalReplicas {
     /** Returns whether a replica serves, which shows that this node reaches a majority. */
     boolean hasServingReplica();
 
-    /** Returns whether the worker has replicas, and each of them is bypassed. */
-    boolean isBypassed();
+    WorkerCondition getCondition();
 }

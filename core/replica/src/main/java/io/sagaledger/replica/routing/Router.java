@@ -13,6 +13,7 @@ import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public final class Router {
 
     private final HostContext context;
     private final LocalReplicas replicas;
-    /** Sites are numbered along their geography, so the difference of two indexes orders them by distance. */
+    /** Sites are numbered along their geography, so the difference of two indexes orders them by distance. Of two neighbors, the more central is on the way to most owners. */
     private final int[] sitesByDistance;
     /** By shard and site, the time until which a replica that refused a call is skipped. */
     private final long[][] backoffUntilNanos;
@@ -66,7 +67,8 @@ public final class Router {
         localSink = replies.addSink(localCalls);
         sitesByDistance = IntStream.range(0, NodeIds.SITE_COUNT)
                 .boxed()
-                .sorted(Comparator.comparingInt(site -> Math.abs(site - context.getSite())))
+                .sorted(Comparator.<Integer>comparingInt(site -> Math.abs(site - context.getSite()))
+                        .thenComparingInt(site -> Math.abs(site - NodeIds.SITE_COUNT / 2)))
                 .mapToInt(Integer::intValue)
                 .toArray();
         backoffUntilNanos = new long[context.getTopology().sharding().getGroupCount()][NodeIds.SITE_COUNT];
@@ -109,7 +111,8 @@ public final class Router {
         for (int site : sitesByDistance) {
             int node = context.getTopology().getNode(shard, site);
             // As for a write, a link that may be cut is unusable.
-            OpenCalls calls = context.getNowNanos() < backoffUntilNanos[shard][site] || shouldAvoidSite(shard, site)
+            OpenCalls calls = context.getNowNanos() < backoffUntilNanos[shard][site]
+                            || shouldAvoidSite(shard, site, WorkerCondition.BYPASSED)
                     ? null
                     : findOpenCalls(node, shard, true);
             if (calls != null) {
@@ -279,27 +282,27 @@ public final class Router {
         routed.startFailoverTimeout();
     }
 
-    /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Bypassed nodes come last. */
+    /** Returns the nearest site that the round has not tried, or {@link NodeIds#NONE}. Slow nodes come last. */
     private int selectSite(int shard, boolean isLocalRead, int triedSiteMask, long maxBackoffUntilNanos) {
-        int bypassedSite = NodeIds.NONE;
+        int slowSite = NodeIds.NONE;
         for (int site : sitesByDistance) {
             if ((triedSiteMask & (1 << site)) == 0
                     && context.getNowNanos() >= Math.min(backoffUntilNanos[shard][site], maxBackoffUntilNanos)) {
-                if (isLocalRead || !shouldAvoidSite(shard, site)) {
+                if (isLocalRead || !shouldAvoidSite(shard, site, WorkerCondition.SLOW)) {
                     return site;
                 }
-                bypassedSite = bypassedSite == NodeIds.NONE ? site : bypassedSite;
+                slowSite = slowSite == NodeIds.NONE ? site : slowSite;
             }
         }
-        return bypassedSite;
+        return slowSite;
     }
 
     /** If this node is bypassed too, the cause is probably the links to the other sites. */
-    private boolean shouldAvoidSite(int shard, int site) {
+    private boolean shouldAvoidSite(int shard, int site, WorkerCondition minCondition) {
         int node = context.getTopology().getNode(shard, site);
         return node != context.getConfig().node()
-                && context.getLinkToReplica(node, shard).isPeerBypassed()
-                && !replicas.isBypassed();
+                && context.getLinkToReplica(node, shard).getPeerCondition().compareTo(minCondition) >= 0
+                && replicas.getCondition() != WorkerCondition.BYPASSED;
     }
 
     /** A call across its attempts. */

@@ -51,8 +51,8 @@ public final class PeerLink {
 
     private int timedPingCount;
     private boolean delayed;
-    private boolean peerBypassed;
-    private boolean reportedBypassed;
+    private WorkerCondition peerCondition = WorkerCondition.HEALTHY;
+    private WorkerCondition reportedCondition = WorkerCondition.HEALTHY;
 
     PeerLink(HostContext context, int index, int node, int worker) {
         this.index = index;
@@ -96,9 +96,9 @@ public final class PeerLink {
                 && NodeIds.getSite(node) != context.getSite();
     }
 
-    /** Returns whether the peer's latest response to a ping said that its node is bypassed. */
-    public boolean isPeerBypassed() {
-        return peerBypassed;
+    /** Returns the condition in the peer's latest response to a ping. */
+    public WorkerCondition getPeerCondition() {
+        return peerCondition;
     }
 
     /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
@@ -175,18 +175,16 @@ public final class PeerLink {
         return true;
     }
 
-    public void onPing(boolean bypassed) {
-        reportedBypassed = bypassed;
+    public void onPing(WorkerCondition condition) {
+        reportedCondition = condition;
         ByteWriter pong = beginMessage(MessageType.PONG, 0);
         pong.writeVarLong(lastLostFrameNumber);
         pong.writeVarLong(highestFrameNumber);
-        if (bypassed) {
-            pong.writeBoolean(true);
-        }
+        pong.writeCode(condition);
     }
 
-    public void onPong(long lostFrameNumber, long receivedFrameNumber, boolean bypassed) {
-        peerBypassed = bypassed;
+    public void onPong(long lostFrameNumber, long receivedFrameNumber, WorkerCondition condition) {
+        peerCondition = condition;
         pongExpiryNanos = context.getNowNanos() + RECENT_PONG_NANOS;
         confirmedFrameNumber = receivedFrameNumber;
         if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
@@ -238,9 +236,9 @@ public final class PeerLink {
             interruptionCount++;
             // The peer pings only while it awaits something, so it would learn of the loss with its next call, and
             // interrupt that.
-            onPing(reportedBypassed);
+            onPing(reportedCondition);
         }
-        if (!isTimely() || peerBypassed || !isFrameConfirmed(awaitedFrameNumber)) {
+        if (!isTimely() || peerCondition != WorkerCondition.HEALTHY || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();
         }
     }

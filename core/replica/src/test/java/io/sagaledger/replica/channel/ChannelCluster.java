@@ -15,6 +15,7 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -144,8 +145,8 @@ final class ChannelCluster {
                 MessageType type = MessageType.readFrom(message);
                 message.readVarInt();
                 switch (type) {
-                    case PING -> link.onPing(false);
-                    case PONG -> link.onPong(message.readVarLong(), message.readVarLong(), false);
+                    case PING -> link.onPing(WorkerCondition.HEALTHY);
+                    case PONG -> link.onPong(message.readVarLong(), message.readVarLong(), WorkerCondition.HEALTHY);
                     default -> {
                         receivedTypes.add(RowType.readFrom(message.duplicate()));
                         exchange.onRows(link, message);

@@ -7,6 +7,7 @@ import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,10 +36,10 @@ class ResendGuardTest {
 
         for (int tick = 0; tick < 30; tick++) {
             runTick();
-            link.onPong(0, 1, false);
+            link.onPong(0, 1, WorkerCondition.HEALTHY);
             assertThat(guard.isResendInFlight(channelLink, 0, 1)).isTrue();
         }
-        link.onPong(0, 2, false);
+        link.onPong(0, 2, WorkerCondition.HEALTHY);
 
         assertThat(guard.isResendInFlight(channelLink, 0, 1)).isFalse();
         assertThat(sentFrames).as("two messages and one ping per tick").hasSize(32);

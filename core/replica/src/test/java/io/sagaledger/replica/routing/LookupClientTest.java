@@ -15,6 +15,7 @@ import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WriteCall;
 import io.sagaledger.replica.machine.WriteLookup;
 import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -129,8 +130,8 @@ class LookupClientTest implements LocalReplicas, WriteLookup, ClientSink {
     }
 
     @Override
-    public boolean isBypassed() {
-        return false;
+    public WorkerCondition getCondition() {
+        return WorkerCondition.HEALTHY;
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.WorkerCondition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -275,7 +276,7 @@ class RouterTest implements LocalReplicas {
     }
 
     @Override
-    public boolean isBypassed() {
-        return false;
+    public WorkerCondition getCondition() {
+        return WorkerCondition.HEALTHY;
     }
 }

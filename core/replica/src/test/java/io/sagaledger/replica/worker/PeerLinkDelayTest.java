@@ -22,14 +22,14 @@ class PeerLinkDelayTest {
     void isNotTimelyWhileOnlyOldPingsAreAnswered() {
         while (pingCount < 200) {
             sendPing();
-            link.onPong(0, pingCount / 4, false);
+            link.onPong(0, pingCount / 4, WorkerCondition.HEALTHY);
         }
         assertThat(link.isResponsive()).isTrue();
         assertThat(link.isTimely()).isFalse();
 
-        link.onPong(0, pingCount, false);
+        link.onPong(0, pingCount, WorkerCondition.HEALTHY);
         sendPing();
-        link.onPong(0, pingCount, false);
+        link.onPong(0, pingCount, WorkerCondition.HEALTHY);
 
         assertThat(link.isTimely()).isTrue();
     }
@@ -41,7 +41,7 @@ class PeerLinkDelayTest {
         }
         assertThat(link.isTimely()).isFalse();
 
-        link.onPong(0, pingCount, false);
+        link.onPong(0, pingCount, WorkerCondition.HEALTHY);
 
         assertThat(link.isTimely()).isTrue();
     }
@@ -56,7 +56,7 @@ class PeerLinkDelayTest {
         sendPing();
         assertThat(link.isBacklogged()).isTrue();
 
-        link.onPong(0, pingCount, false);
+        link.onPong(0, pingCount, WorkerCondition.HEALTHY);
         assertThat(link.isBacklogged()).isFalse();
     }
 
