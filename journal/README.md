@@ -82,6 +82,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Fair admission](fair-admission.md)
 - [One queue per participant](participant-queues.md)
 - [Admission by commit delay](commit-delay.md)
+- [Local backpressure](local-backpressure.md)
 - [Capacity and quotas](capacity.md)
 - [Denying a quota only when it is used up](quota-denials.md)
 - [Bounded work and disk use per request](bounded-requests.md)

@@ -18,7 +18,7 @@ A bank with 500/s had no refusal in any of them, as on the machines. The run on 
 
 ## Fix
 
-`FloodDetector` ranks the participants by [demand](../../docs/internals/admission.md#floods) instead of by admitted rate. If the load fits without the clearly heaviest, the others may exceed the share, and that excess is taken from the heaviest.
+`FloodDetector` ranks the participants by demand instead of by admitted rate. If the load fits without the clearly heaviest, the others may exceed the share, and that excess is taken from the heaviest.
 The load reports are unchanged, because the rate before a limit shows the demand, and each node corrects it from its own refusals. A node of 0.3.0 still applies the plain share.
 
 No rate is reserved by seniority. Two floods share equally, and a newcomer that asks for less than an established bank is not refused. In the model the steady loads of the last three rows have no refusal, and the flood gets most of the spare capacity.
@@ -61,6 +61,10 @@ which `limitsAHeavierSteadyBankForTheFairShareOfANewcomer` protects. Later the t
 ## Failed attempts
 
 Forgetting the demands when the limit ended refused the steady banks for the backlog that a short flood had left. Trusting the served rate in a limit's first 2 s refused them at the flood's own node, whose estimate was 20% too low.
+
+## After the controller
+
+[Local backpressure](../local-backpressure.md) replaced `FloodDetector`: a flow that overflows in a surge gets a quarter of the weight. The tests below are in `OverloadModelTest`, and the last one still fails.
 
 ## Tests
 

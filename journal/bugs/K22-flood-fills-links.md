@@ -39,6 +39,8 @@ as on slow disks, stays at 12 writes instead of 384, and refuses the rest. Three
 Open. A fix needs a window that knows the bandwidth before the first slow write returns, and that tells a full link from a slow disk.
 A slow start per participant has the same fault as the attempt above, for a large bank on slow disks. One for large writes alone would pass the test, but plain transfers fill a window with about as many bytes. Neither was built.
 
+[Local backpressure](../local-backpressure.md) did not change that: the first windows are still in flight before a write returns.
+
 ## Tests
 
 `BandwidthScenarioTest.servesOtherTransfersWhileOneParticipantFillsAllLinks` is expected to fail.

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /** A reusable sequence of {@link RowRecord}s and single values in one array. The reader removes them in the order and with the types of the writer. */
 public final class RecordQueue {
-    private static final int INITIAL_CAPACITY = 256;
+    private static final int INITIAL_CAPACITY = RowRecord.MAX_LENGTH + 1;
 
     /** An empty queue releases a larger array, which a burst has left behind. */
     private static final int MAX_IDLE_CAPACITY = 1 << 16;
@@ -29,6 +29,11 @@ public final class RecordQueue {
         if (record.hasTail()) {
             tails.add(record.getTail());
         }
+    }
+
+    /** Returns what {@link #removeValue} would. */
+    public long peekValue() {
+        return values[readIndex];
     }
 
     public long removeValue() {

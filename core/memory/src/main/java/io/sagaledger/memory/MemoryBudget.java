@@ -70,6 +70,11 @@ public final class MemoryBudget {
             return isFair(ownBytes + byteCount, participantBytes.get() + byteCount, reservedBytes.get() + byteCount);
         }
 
+        /** Returns the most that the participant may hold beside what the others hold now. */
+        public long getShareBytes() {
+            return (capacityBytes - reservedBytes.get() + participantBytes.get()) / 2;
+        }
+
         public boolean tryReserve(long byteCount) {
             if (!hasRoom(byteCount)) {
                 return false;

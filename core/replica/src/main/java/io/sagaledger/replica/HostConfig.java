@@ -7,7 +7,7 @@ package io.sagaledger.replica;
  * @param entryIntervalNanos the least time between two log entries of a shard
  * @param checkpointLogBytes the least log volume between two checkpoints of a shard
  * @param maxInFlightCount per shard; a part of the replica's {@link io.sagaledger.replica.machine.ShardCapacity}
- * @param minWriteWindow how many new writes a replica may have outstanding at a latency of up to 1 s
+ * @param minWriteWindow how many writes a replica may have outstanding at a latency of up to 1 s, if its worker has few replicas
  */
 public record HostConfig(
         int node,

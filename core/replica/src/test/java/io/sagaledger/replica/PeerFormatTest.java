@@ -29,7 +29,7 @@ class PeerFormatTest {
         assertThat(describeCodes(MessageType.values()))
                 .isEqualTo(
                         "PING=1 PONG=2 CALL=3 REPLY=4 REQUEST_ROW=32 RESPONSE_ROW=33 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_ROWS=9 "
-                                + "PROPOSE_SUSPENSION=20 CAPACITY=21 "
+                                + "PROPOSE_SUSPENSION=20 CAPACITY=21 APPLY_LAG=34 "
                                 + "UPLOAD_OFFER=24 UPLOAD_GRANT=25 PROPOSE_ARCHIVE_UPDATE=26 FORWARD_FENCE=15");
         assertThat(describeCodes(ForwardRefusal.values()))
                 .isEqualTo("UNAVAILABLE=1 OVERLOADED=2 DESTINATION_BLOCKED=3 NO_CAPACITY=4 KEY_USED=5 UNDECODABLE=6");
@@ -53,7 +53,7 @@ class PeerFormatTest {
 
         assertThat(frames.stream().map(HexFormat.of()::formatHex))
                 .containsExactly("00" + "0100000000000000" + "01"
-                        + "0b000000" + "2002" + "c501" + "e840" + "00" + "0102" + "0103"
+                        + "0c000000" + "2002" + "c501" + "e88002" + "00" + "0102" + "0103"
                         + "04000000" + "0703" + "ac02");
     }
 

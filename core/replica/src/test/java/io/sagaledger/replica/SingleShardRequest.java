@@ -5,7 +5,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Sharding;
 
 /** A request of the test application, which has one shard and no keys. */
-interface SingleShardRequest extends MachineRequest {
+public interface SingleShardRequest extends MachineRequest {
     @Override
     default Idempotency getIdempotency() {
         return Idempotency.NATURAL;

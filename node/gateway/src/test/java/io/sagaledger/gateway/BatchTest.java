@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
-import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.WorkClass;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -158,7 +160,8 @@ class BatchTest extends GatewayTestBase {
 
     @Test
     void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
-        exceedShare();
+        sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
+        backend.override = request -> request.getWorkClass() == WorkClass.READ ? Problems.QUEUE_FULL : null;
         DuplexClient batch = openBatch("");
         String verdictLine = "{'op':'submit_verdict','id':'%s','approved':true,'epoch':1}\n"
                 .formatted(FakeBackend.TRANSFER_ID.toApiString());
@@ -167,7 +170,6 @@ class BatchTest extends GatewayTestBase {
         batch.endRequest();
 
         assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 429, 1, 429, 2, 200));
-        assertThat(backend.requests).hasSize(1);
     }
 
     @Test
@@ -251,13 +253,10 @@ class BatchTest extends GatewayTestBase {
 
     @Test
     void delaysABatchWithADeclaredLengthInAnOverloadAndRepeatsWhatAShardRefuses() throws Exception {
-        exceedShare();
-        backend.nanoClock = System::nanoTime;
+        sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
+        backend.submittedRows.clear();
         AtomicInteger attemptCount = new AtomicInteger();
-        backend.override = _ -> {
-            gateway.getQueues().forEachQueue((_, queue) -> queue.setRate(Double.POSITIVE_INFINITY));
-            return attemptCount.incrementAndGet() <= 2 ? Backend.OVERLOADED : null;
-        };
+        backend.override = _ -> attemptCount.incrementAndGet() <= 2 ? Problems.QUEUE_FULL : null;
 
         String results = sendUnchecked(buildRequest(
                         FakeBackend.PAYER_TOKEN,
@@ -266,58 +265,43 @@ class BatchTest extends GatewayTestBase {
                 .body();
 
         assertThat(MAPPER.readTree(results).get("status").asInt()).isEqualTo(200);
-        assertThat(attemptCount).hasValue(3);
+        assertThat(backend.submittedRows).hasSize(3).allMatch(row -> row.getSource() == RequestSource.SMALL_BATCH);
     }
 
     @Test
-    void repeatsWhatAShardRefusesOfAStreamOnlyWhileItCarriesAFile() throws Exception {
+    void refusesTheLinesOfAStreamForAFullQueueWithoutSubmittingAllOfThem() throws Exception {
         sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
-        for (boolean waiting : new boolean[] {true, false}) {
-            gateway.getQueues().forEachQueue((_, queue) -> queue.setStreamsWaiting(waiting));
-            AtomicInteger attemptCount = new AtomicInteger();
-            backend.override = _ -> attemptCount.incrementAndGet() <= 2 ? Backend.OVERLOADED : null;
-            DuplexClient batch = openBatch("");
-            batch.writeJson(READ_LINE);
-            batch.endRequest();
+        backend.override = _ -> Problems.QUEUE_FULL;
+        DuplexClient batch = openBatch("");
 
-            assertThat(readStatuses(batch)).containsExactly(Map.entry(0, waiting ? 200 : 429));
+        // A pause can end between two lines, but not between all of them.
+        for (int index = 0; index < 100; index++) {
+            batch.writeJson(READ_LINE);
+            assertThat(batch.readLine().get("status").asInt()).isEqualTo(429);
         }
+
+        assertThat(backend.submittedRows.stream().filter(row -> row.getSource() == RequestSource.STREAM))
+                .isNotEmpty()
+                .hasSizeLessThan(100);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            'status':'frozen'                       | 200
-            'status':'closed'                       | 200
-            'status':'open'                         | 429
-            'status':'frozen','limits':{'daily':1}  | 429
-            'status':'unknown'                      | 429
+            'status':'frozen'                       | DECISION
+            'status':'closed'                       | DECISION
+            'status':'open'                         | NEW_WRITE
+            'status':'frozen','limits':{'daily':1}  | NEW_WRITE
             """)
-    void admitsAFreezeOrClosureBeforeNewWritesInAnOverload(String fields, int expectedStatus) throws Exception {
-        exceedShare();
-        // Both updates together add 2 ms to the backlog.
-        gateway.getQueues().forEachQueue((_, queue) -> queue.setRate(ParticipantQueue.WRITE_COST / 0.001));
+    void submitsAFreezeOrClosureAsADecision(String fields, WorkClass expectedClass) throws Exception {
         DuplexClient batch = openBatch("");
         batch.writeJson("{'op':'update_account','id':1," + fields + "}\n");
         batch.endRequest();
 
-        int lineStatus = readStatuses(batch).get(0);
-        int requestStatus = sendUnchecked(
-                        buildRequest(FakeBackend.PAYER_TOKEN, "PATCH /v1/accounts/1", "{" + fields + "}"))
-                .statusCode();
+        readStatuses(batch);
+        sendUnchecked(buildRequest(FakeBackend.PAYER_TOKEN, "PATCH /v1/accounts/1", "{" + fields + "}"));
 
-        assertThat(new int[] {lineStatus, requestStatus}).containsOnly(expectedStatus);
-    }
-
-    /** Fills the payer's queue with 0.2 s of work, and stops its clock. */
-    private void exceedShare() throws Exception {
-        sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
-        backend.requests.clear();
-        long nowNanos = System.nanoTime();
-        backend.nanoClock = () -> nowNanos;
-        gateway.getQueues().forEachQueue((_, queue) -> {
-            queue.setRate(ParticipantQueue.WRITE_COST / 0.2);
-            queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.STREAM);
-        });
+        assertThat(backend.submittedRows.stream().filter(RequestRow::isWrite).map(RequestRow::getWorkClass))
+                .containsExactly(expectedClass, expectedClass);
     }
 
     @ParameterizedTest

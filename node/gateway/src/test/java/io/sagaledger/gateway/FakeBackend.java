@@ -46,6 +46,7 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.routing.ClientSink;
 import java.time.Instant;
@@ -97,6 +98,7 @@ class FakeBackend implements Backend {
             .toList();
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    final Queue<RequestRow> submittedRows = new ConcurrentLinkedQueue<>();
     /** The principals of those {@link ListEvents} in {@link #requests} that a shard queues by principal. */
     final Queue<Principal> eventReaders = new ConcurrentLinkedQueue<>();
     /** The envelopes of the writes in {@link #requests}. */
@@ -172,6 +174,7 @@ class FakeBackend implements Backend {
     public RequestChannel openChannel(Executor eventLoop, ClientSink receiver) {
         return (row, requestId) -> {
             var request = (Request) row.decodeRequest(RequestFormat.INSTANCE);
+            submittedRows.add(row.copy());
             if (request instanceof ListEvents list && list.subscribers() == null && list.offset() != Long.MAX_VALUE) {
                 eventReaders.add(row.getPrincipal());
             }

@@ -222,7 +222,6 @@ class FanOutTest extends GatewayTestBase {
         assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
                         .status())
                 .isEqualTo(404);
-        assertThat(gateway.getQueues().getQueue(Principal.OPERATOR).takeUsedCost())
-                .isZero();
+        assertThat(backend.submittedRows).hasSizeGreaterThan(1).allMatch(row -> row.getParticipantId() == 2);
     }
 }

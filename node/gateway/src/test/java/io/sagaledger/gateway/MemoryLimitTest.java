@@ -4,19 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.EventExecutor;
-import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.replica.machine.WorkClass;
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,34 +83,6 @@ class MemoryLimitTest extends GatewayTestBase {
         backend.deferredResponses.take().run();
 
         assertThat(response.get().body()).contains("entries");
-    }
-
-    @Test
-    void refusesSmallBatchesWhileManyWaitAndThenRunsThose() throws Exception {
-        ParticipantQueue queue = gateway.getQueues().getQueue(PAYER_PARTICIPANT_ID);
-        queue.setRate(1);
-        queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.SINGLE_REQUEST);
-        HttpRequest request = buildRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", ACCOUNT_LINE)
-                .build();
-        List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
-        while (responses.stream().noneMatch(CompletableFuture::isDone)) {
-            responses.add(client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
-            Thread.sleep(responses.size() < 64 ? 0 : 50);
-        }
-
-        queue.setRate(Double.POSITIVE_INFINITY);
-
-        Map<Boolean, List<String>> bodiesByRefusal = responses.stream()
-                .map(CompletableFuture::join)
-                .collect(Collectors.partitioningBy(
-                        response -> response.statusCode() == 429,
-                        Collectors.mapping(HttpResponse::body, Collectors.toList())));
-        assertThat(bodiesByRefusal.get(true)).isNotEmpty().allMatch(body -> body.contains("small batches"));
-        assertThat(bodiesByRefusal.get(false))
-                .hasSizeGreaterThanOrEqualTo(64)
-                .allMatch(body -> body.contains("balance"));
-        assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
-                .isEqualTo(200);
     }
 
     @Test

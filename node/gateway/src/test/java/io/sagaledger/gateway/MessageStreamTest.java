@@ -12,10 +12,10 @@ import io.sagaledger.gateway.FakeMessageStreams.Acknowledgement;
 import io.sagaledger.gateway.FakeMessageStreams.FakeStream;
 import io.sagaledger.gateway.MessageStreams.CloseReason;
 import io.sagaledger.model.Delivery;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.PutAvailability;
-import io.sagaledger.replica.machine.Principal;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -127,7 +127,7 @@ class MessageStreamTest extends GatewayTestBase {
 
     @Test
     void acknowledgesWhileOverloadRefusesTheBanksPayments() throws Exception {
-        gateway.getQueues().getQueue(new Principal(1, 1)).setRate(1);
+        backend.override = request -> request.getWorkClass().isWrite() ? Problems.QUEUE_FULL : null;
         sendRequest(PAYER_TOKEN, "POST /v1/transfers", TRANSFER_BODY);
         assertThat(sendRequest(PAYER_TOKEN, "POST /v1/transfers", TRANSFER_BODY).status())
                 .isEqualTo(429);

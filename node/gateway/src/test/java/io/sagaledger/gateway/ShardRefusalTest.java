@@ -13,13 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class ShardRefusalTest extends GatewayTestBase {
     private static final String ROUTE = "POST /v1/transfers";
+    private static final int HEAVY_PARTICIPANT_ID = 3;
+    private static final int HEAVY_OPERATION_COUNT = 10;
 
     private final AtomicInteger attemptCount = new AtomicInteger();
 
     @BeforeEach
     void rankParticipants() {
-        gateway.getQueues().getQueue(1).setBelowHeaviest(true);
-        gateway.getQueues().getQueue(2).setBelowHeaviest(true);
+        for (int count = 0; count < HEAVY_OPERATION_COUNT; count++) {
+            gateway.getQueues().getQueue(HEAVY_PARTICIPANT_ID).acquireOperation(System.nanoTime(), true);
+        }
     }
 
     @Test
@@ -41,7 +44,7 @@ class ShardRefusalTest extends GatewayTestBase {
 
     @Test
     void refusesTheHeaviestParticipantAtOnce() throws Exception {
-        gateway.getQueues().getQueue(1).setBelowHeaviest(false);
+        gateway.getQueues().getQueue(HEAVY_PARTICIPANT_ID).releaseOperations(HEAVY_OPERATION_COUNT);
         refuseWrites(3, Problems.SHARD_OVERLOADED);
 
         assertThat(sendRequest(PAYER_TOKEN, ROUTE, TRANSFER_BODY).status()).isEqualTo(429);
@@ -62,6 +65,14 @@ class ShardRefusalTest extends GatewayTestBase {
 
         assertThat(sendRequest(PAYER_TOKEN, ROUTE, TRANSFER_BODY).status()).isEqualTo(429);
         assertThat(attemptCount).hasValueBetween(2, 26);
+    }
+
+    @Test
+    void doesNotRepeatARefusalForTheParticipantsOwnQueue() throws Exception {
+        refuseWrites(3, Problems.QUEUE_FULL);
+
+        assertThat(sendRequest(PAYER_TOKEN, ROUTE, TRANSFER_BODY).status()).isEqualTo(429);
+        assertThat(attemptCount).hasValue(1);
     }
 
     private void refuseWrites(int refusalCount, Response.Problem refusal) {

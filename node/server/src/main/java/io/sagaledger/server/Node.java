@@ -117,7 +117,6 @@ public final class Node implements AutoCloseable {
                 context.hops,
                 context.threads,
                 storage,
-                context.admission,
                 new ControlDispatcher(
                         context.operatorTokens,
                         timeMillis ->

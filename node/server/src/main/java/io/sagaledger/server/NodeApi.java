@@ -7,7 +7,6 @@ import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
 import io.sagaledger.model.AliasHasher;
-import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
@@ -65,14 +64,6 @@ final class NodeApi {
                 apiLoops);
         monitoring.latencies.setLocalMetrics(gateway.getMetrics());
         monitoring.startUsageReports(gateway.getQueues());
-        LoadReporter reporter = new LoadReporter(context.node, context.admission, gateway, context.transport);
-        threads.scheduleTask(
-                LoadReporter.INTERVAL,
-                () -> reporter.reportLoad(
-                        context.membership.getMap(),
-                        monitoring.health.isReady(),
-                        monitoring.health.getHealth(),
-                        monitoring.health.getReplicaStatuses()));
         LOG.info(
                 "Node {} listens on host={} api_port={} peer_port={} tls={}",
                 NodeIds.format(context.node),

@@ -11,7 +11,6 @@ import io.sagaledger.replica.Topology;
 import io.sagaledger.server.access.OperatorTokenExchange;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.adapter.NodeArchivePorts;
-import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.approval.NodeRelay;
 import io.sagaledger.server.config.NodeConfig;
@@ -59,7 +58,6 @@ final class NodeContext {
     final NodeDescriptions descriptions;
     final ApprovalPoster approvals;
     final NodeRelay relay;
-    final AdmissionController admission;
     final RequestDispatcher requests;
     final OperatorTokenExchange operatorTokens;
     final MetricRegistry metrics = new MetricRegistry();
@@ -114,7 +112,6 @@ final class NodeContext {
                 resources.memory.getRequestBudget(),
                 resources.descriptors.endpointConnectionCount(),
                 logClock::getWallTime);
-        admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
         relay = new NodeRelay(
                 node,

@@ -2,6 +2,8 @@ package io.sagaledger.server;
 
 import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.operation.ParticipantQueues;
+import io.sagaledger.replica.AdmissionStatus;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.ClockOffsetFile;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.console.DeliveryCollector;
@@ -20,6 +22,7 @@ import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.server.metrics.ReplicaMetrics;
 import io.sagaledger.server.metrics.TimingMetrics;
+import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.usage.ParticipantMetrics;
@@ -31,6 +34,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Schedules the node's health checks, audits and usage reports, and registers its metrics. */
 final class NodeMonitoring {
@@ -103,7 +108,7 @@ final class NodeMonitoring {
         LoadMetrics.registerCycleInterval(metrics, threads::getBatchIntervalNanos);
         TimingMetrics.registerPhases(metrics, threads.phases, context.hops);
         TimingMetrics.registerThreads(metrics, threads.times);
-        LoadMetrics.registerAdmission(metrics, context.admission);
+        startAdmissionMetrics();
         LoadMetrics.registerCapacity(metrics, context.resources.capacity);
         PersistenceMetrics.registerStorage(metrics, storage::getMetrics);
         PersistenceMetrics.registerArchive(metrics, storage::getArchiveMetrics);
@@ -115,6 +120,15 @@ final class NodeMonitoring {
             threads.scheduleBlockingTask(TlsReloader.POLL_INTERVAL, tls::pollFiles);
             HealthMetrics.registerTls(metrics, tls);
         }
+    }
+
+    private void startAdmissionMetrics() {
+        Map<Actor<ShardHost>, AdmissionStatus> statusesByWorker = new ConcurrentHashMap<>();
+        threads.scheduleTask(
+                HealthMonitor.POLL_INTERVAL,
+                () -> threads.workers.forEach(
+                        worker -> worker.postTask(host -> statusesByWorker.put(worker, host.getAdmissionStatus()))));
+        LoadMetrics.registerAdmission(metrics, statusesByWorker.values());
     }
 
     private void startIncidentTimeline() throws IOException {

@@ -20,7 +20,6 @@ import io.sagaledger.server.adapter.QueuedConsensusListener;
 import io.sagaledger.server.adapter.QueuedStorageListener;
 import io.sagaledger.server.adapter.SystemClock;
 import io.sagaledger.server.adapter.WorkerEnvironment;
-import io.sagaledger.server.admission.WorkerLoad;
 import io.sagaledger.server.config.FixedSettingsFile;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.config.Tuning;
@@ -156,8 +155,6 @@ final class NodeReplicas {
         Runnable recordCycle = context.watchdog.addThread("consensus");
         threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
-
-            context.admission.recordLinkDelay(state.getLinkBacklogNanos());
             context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushFrames();
         });
@@ -261,15 +258,8 @@ final class NodeReplicas {
                                     resources.scratchSpace,
                                     resources.pageCopier),
                             new WorkerEnvironment(index, outputs)),
-                    (host, queueDelayNanos) -> {
+                    (host, _) -> {
                         recordCycle.run();
-                        context.admission.recordWorkerLoad(
-                                hostConfig.worker(),
-                                WorkerLoad.of(
-                                        host.getWriteLoad(),
-                                        queueDelayNanos,
-                                        threads.getBatchingDelayNanos(),
-                                        threads.getUtilization()));
                         threads.storageReads.flushTasks();
                         host.setBatchingIntervalNanos(threads.getEntryIntervalNanos());
                         long deadlineNanos = host.flushOutput();

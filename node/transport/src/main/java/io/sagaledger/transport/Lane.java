@@ -1,7 +1,7 @@
 package io.sagaledger.transport;
 
-import java.util.Comparator;
-import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A class of traffic. A lost packet or a backlog on one lane does not change the order of another. */
@@ -15,8 +15,6 @@ public enum Lane {
     STORAGE(3, ConnectionType.BULK),
     /** Small frames that wait behind no other. They can be lost, reordered or duplicated. */
     HEARTBEAT(4, ConnectionType.HEARTBEAT),
-    /** Travels like heartbeats, because admission needs it most when a link is full. */
-    LOAD_REPORT(5, ConnectionType.HEARTBEAT),
     /** The cluster map and the moves of replicas. */
     PLACEMENT(6, ConnectionType.INTERACTIVE),
     /** The plan and the identity of a forced recovery. */
@@ -24,8 +22,9 @@ public enum Lane {
     /** Approval requests and notices on their way to a relay, their results, and the relays' heartbeats. */
     RELAY(8, ConnectionType.INTERACTIVE);
 
-    private static final List<Lane> LANES_BY_CODE =
-            Stream.of(values()).sorted(Comparator.comparingInt(Lane::getCode)).toList();
+    /** Code 5 is retired. */
+    private static final Map<Integer, Lane> LANES_BY_CODE =
+            Stream.of(values()).collect(Collectors.toUnmodifiableMap(Lane::getCode, lane -> lane));
 
     private final int code;
     private final ConnectionType connectionType;
@@ -36,7 +35,11 @@ public enum Lane {
     }
 
     static Lane fromCode(int code) {
-        return LANES_BY_CODE.get(code);
+        Lane lane = LANES_BY_CODE.get(code);
+        if (lane == null) {
+            throw new IllegalArgumentException("no lane has code=" + code);
+        }
+        return lane;
     }
 
     int getCode() {

@@ -45,7 +45,6 @@ class HandshakeTest {
                         "CONTROL=2",
                         "STORAGE=3",
                         "HEARTBEAT=4",
-                        "LOAD_REPORT=5",
                         "PLACEMENT=6",
                         "RECOVERY=7",
                         "RELAY=8");

@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 
 class LaneTest {
     @Test
-    void hasACodeForEachQueueOfASession() {
+    void hasAQueueInASessionForEachCode() {
         assertThat(Lane.values())
-                .hasSize(SessionLimits.LANE_COUNT)
+                .allMatch(lane -> lane.getCode() < SessionLimits.LANE_COUNT)
                 .allMatch(lane -> Lane.fromCode(lane.getCode()) == lane);
     }
 }

@@ -258,7 +258,7 @@ class PeerTransportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, HEARTBEAT", "true, HEARTBEAT", "false, LOAD_REPORT", "true, LOAD_REPORT"})
+    @CsvSource({"false, HEARTBEAT", "true, HEARTBEAT"})
     void deliversUnqueuedLanesWithAndWithoutDatagrams(boolean dialerHasUdpSocket, Lane lane) throws Exception {
         CertificateAuthority authority = new CertificateAuthority("test");
         PeerTransport dialer = createTransport(createConfig(DIALER, createTls(authority, "node1")));

@@ -24,6 +24,9 @@ public final class Problems {
     public static final Response.Problem STALE_ALIAS = new Response.Problem(
             ErrorCode.NO_QUORUM, "The alias is being changed, or its shard is recovering. The request had no effect.");
 
+    public static final Response.Problem QUEUE_FULL =
+            new Response.Problem(ErrorCode.OVERLOADED, Refusal.QUEUE_FULL.detail());
+
     private Problems() {}
 
     public static boolean isTransferNotFound(Response response) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.RejectHold;
-import io.sagaledger.replica.HostConfig;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +15,9 @@ import org.junit.jupiter.api.Test;
 /** Site 3 receives several write windows of transfers at once. Site 1 leads their shard. */
 class BurstScenarioTest {
     private static final int TRANSFER_COUNT = 2_000;
+
+    /** A worker divides 1,920 among its six replicas. */
+    private static final int MIN_WINDOW = 320;
 
     private final Scenario scenario = new Scenario(9);
     private final long payer = scenario.createAccount(0);
@@ -46,17 +48,18 @@ class BurstScenarioTest {
         long holdPayer = scenario.createAccount(0);
         List<Operation> holds = Stream.generate(
                         () -> scenario.submitRequest("s1n1", scenario.createHold(holdPayer, payee, 1, 60_000)))
-                .limit(2 * HostConfig.DEFAULT_MIN_WRITE_WINDOW)
+                .limit(2 * MIN_WINDOW)
                 .toList();
         holds.forEach(scenario::awaitResponse);
+        // The windows return to their minimum.
+        scenario.runFor(10_000 * MILLISECOND);
         Stream.of("s1n1", "s2n1", "s3n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s4n1"));
 
         holds.forEach(
                 hold -> scenario.submitRequest("s4n1", new RejectHold(((Response.Transfer) hold.getResponse()).id())));
         scenario.runFor(300 * MILLISECOND);
 
-        assertThat(scenario.getBalance("s1n1", holdPayer))
-                .isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+        assertThat(scenario.getBalance("s1n1", holdPayer)).isEqualTo(Scenario.OPENING_BALANCE - MIN_WINDOW);
     }
 
     @Test
@@ -64,8 +67,7 @@ class BurstScenarioTest {
         Stream.of("s1n1", "s2n1", "s4n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s3n1"));
         scenario.runFor(300 * MILLISECOND);
 
-        assertThat(scenario.getBalance("s1n1", payer))
-                .isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+        assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - MIN_WINDOW);
         assertThat(burst.stream().map(scenario::awaitError)).isSubsetOf(ErrorCode.NO_QUORUM, ErrorCode.OUTCOME_UNKNOWN);
     }
 }

@@ -22,7 +22,12 @@ public final class CommitDelay {
         minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     }
 
-    /** Another owner or another set of serving sites has another baseline. */
+    /** Returns the latency without queues. Requires a recorded latency. */
+    long getBaselineNanos() {
+        return Math.min(baselineNanos, minLatencyNanos);
+    }
+
+    /** Another owner or another set of sites has another baseline. */
     public void recordQuorum(long newEpoch, int newSiteMask) {
         if (newEpoch != epoch || newSiteMask != siteMask) {
             epoch = newEpoch;

@@ -9,7 +9,7 @@ final class PendingWrite {
     final int sink;
     final long callId;
 
-    /** When the write arrived, or when it left the {@link AdmissionQueue}. */
+    /** When the write arrived, or when it left the {@link FairQueue}. */
     long timerStartNanos;
 
     PendingWrite(RequestRow write, int sink, long callId, long timerStartNanos) {

@@ -7,7 +7,6 @@ import io.sagaledger.codec.RowLayout;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -26,7 +25,6 @@ import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -39,10 +37,9 @@ public final class WriteForwarder {
     /** Above a commit. The fence can be lost too, or arrive before its epoch has an owner. */
     private static final long FENCE_RESEND_NANOS = 500_000_000;
 
-    /** Far above the time that a commit takes on a healthy network. */
-    private static final long MAX_COMMIT_MILLIS = 1_000;
+    static final Reply QUEUE_FULL = new Reply.Refused(Refusal.QUEUE_FULL);
 
-    static final Reply OVERLOADED = new Reply.Refused(Refusal.SHARD_OVERLOADED);
+    private static final Reply OVERLOADED = new Reply.Refused(Refusal.SHARD_OVERLOADED);
 
     private static final Reply DESTINATION_BLOCKED = Reply.createRefusal(
             Refusal.Kind.NO_QUORUM, "Another shard that the request needs cannot commit. The request had no effect.");
@@ -50,10 +47,17 @@ public final class WriteForwarder {
     /** While the node's logs are nearly full, further writes wait in the queue, where participants take turns. */
     private static final int MAX_COUNT_WHEN_LOG_IS_FULL = 32;
 
+    private static final SenderLoad[] SENDER_LOADS = SenderLoad.values();
+
     private static final RowLayout STATE = new RowLayout();
     private static final int SINK = STATE.addColumn();
     private static final int CALL_ID = STATE.addColumn();
     private static final int WEIGHT = STATE.addColumn();
+
+    /** The size of the window when the write was forwarded. */
+    private static final int WINDOW_SIZE = STATE.addColumn();
+
+    private static final int SENDER_LOAD = STATE.addColumn();
     private static final int EPOCH = STATE.addColumn();
     private static final int FORWARDED_NANOS = STATE.addColumn();
 
@@ -82,8 +86,8 @@ public final class WriteForwarder {
     private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
 
     private final WriteWindow window;
-    private final CommitDelay commitDelay = new CommitDelay();
-    private final AdmissionQueue waitingWrites = new AdmissionQueue(pending -> sendReply(pending, OVERLOADED));
+    private final ApplyLagExchange applyLags;
+    private final WriteAdmission admission;
 
     private @Nullable PeerLink monitoredLink;
     /** Whether the link to the owner may have lost a write that no fence covers. */
@@ -99,7 +103,6 @@ public final class WriteForwarder {
     private long lastForwardedNanos = Long.MAX_VALUE;
 
     private long lastAppliedNanos;
-    private long maxEntryAgeMillis;
 
     public WriteForwarder(
             HostContext context,
@@ -108,6 +111,7 @@ public final class WriteForwarder {
             ResultResolver results,
             ReadBarrierQueue reads,
             ReplyDispatcher replies,
+            SurgeDetector surges,
             LocalOwner localOwner) {
         this.replies = replies;
         this.context = context;
@@ -117,34 +121,48 @@ public final class WriteForwarder {
         this.reads = reads;
         this.localOwner = localOwner;
 
-        this.window = new WriteWindow(context.getConfig().minWriteWindow());
+        admission = new WriteAdmission(
+                context.getConfig().minWriteWindow(), surges, new QueueHandler(), context.getNowNanos());
+        window = admission.getWindow();
+        this.applyLags = new ApplyLagExchange(context, replica);
         this.idOrigin = context.createIdOrigin();
         this.lastRequestId = idOrigin;
     }
 
     /** Replies to an address of the {@link ReplyDispatcher}. Control writes come from the operator or the cluster, and do not wait for the window. */
     public void submitWrite(RequestRow write, int sink, long callId) {
-        long nowNanos = context.getNowNanos();
-        if (write.getWorkClass() == WorkClass.CONTROL_WRITE || (waitingWrites.size() == 0 && !isWindowFull())) {
-            forwardWrite(write, sink, callId, nowNanos);
-        } else if (replica.getGroupStatus().health() == Health.DEGRADED && !replica.isOwner()) {
+        boolean admitsNow = write.getWorkClass() == WorkClass.CONTROL_WRITE
+                || (admission.getWaitingCount() == 0 && !isWindowFull());
+        if (!admitsNow && replica.getGroupStatus().health() == Health.DEGRADED && !replica.isOwner()) {
             // This node's own delay fills the window, so the next site has capacity.
             // The owner always queues, because all nodes can be degraded at once.
             replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
         } else {
-            waitingWrites.addOrRefuse(new PendingWrite(write.copy(), sink, callId, nowNanos), nowNanos);
+            admission.submitWrite(write, sink, callId, admitsNow, context.getNowNanos());
         }
     }
 
     /** Forwards the writes for which the window has capacity. A replica that does not serve returns all of them to their routers. */
     public void admitWaitingWrites() {
-        while (waitingWrites.size() > 0 && !(replica.isServing() && isWindowFull())) {
-            forwardWrite(waitingWrites.admitWrite(context.getNowNanos()));
+        while (admission.getWaitingCount() > 0 && !(replica.isServing() && isWindowFull())) {
+            admission.admitWaitingWrite(context.getNowNanos());
+        }
+    }
+
+    private final class QueueHandler implements FairQueue.Handler {
+        @Override
+        public void onAdmitted(RequestRow write, int sink, long callId, SenderLoad sender) {
+            forwardWrite(write, sink, callId, sender, context.getNowNanos());
+        }
+
+        @Override
+        public void onRefused(int sink, long callId) {
+            replies.sendReply(sink, callId, QUEUE_FULL);
         }
     }
 
     private boolean isWindowFull() {
-        return window.isFull()
+        return !admission.hasRoom()
                 || (context.getEnvironment().getCapacity().getLogMemory().isNearlyFull()
                         && (getOutstandingCount() >= MAX_COUNT_WHEN_LOG_IS_FULL || replica.isAwaitingCheckpoint()));
     }
@@ -154,10 +172,10 @@ public final class WriteForwarder {
     }
 
     private void forwardWrite(PendingWrite pending) {
-        forwardWrite(pending.write, pending.sink, pending.callId, pending.timerStartNanos);
+        forwardWrite(pending.write, pending.sink, pending.callId, SenderLoad.NORMAL, pending.timerStartNanos);
     }
 
-    private void forwardWrite(RequestRow write, int sink, long callId, long timerStartNanos) {
+    private void forwardWrite(RequestRow write, int sink, long callId, SenderLoad sender, long timerStartNanos) {
         GroupStatus status = replica.getGroupStatus();
         if (!replica.isServing() || context.getNowNanos() > timerStartNanos + COMMIT_TIMEOUT_NANOS) {
             replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
@@ -172,6 +190,8 @@ public final class WriteForwarder {
         forwardedWrites.set(slot, SINK, sink);
         forwardedWrites.set(slot, CALL_ID, callId);
         forwardedWrites.set(slot, WEIGHT, write.getWeight());
+        forwardedWrites.set(slot, WINDOW_SIZE, window.getSize());
+        forwardedWrites.set(slot, SENDER_LOAD, sender.ordinal());
         forwardedWrites.set(slot, EPOCH, status.term());
         forwardedWrites.set(slot, FORWARDED_NANOS, context.getNowNanos());
         forwardedWrites.set(slot, TIMER_START_NANOS, timerStartNanos);
@@ -337,33 +357,41 @@ public final class WriteForwarder {
     private void recordLatency(int slot) {
         lastForwardedNanos = forwardedWrites.get(slot, FORWARDED_NANOS);
         lastAppliedNanos = context.getNowNanos();
-        commitDelay.recordLatency(lastAppliedNanos - lastForwardedNanos);
         int weight = forwardedWrites.getInt(slot, WEIGHT);
-        window.recordLatency(
-                lastAppliedNanos - lastForwardedNanos,
+        admission.recordLatency(
+                lastAppliedNanos - lastForwardedNanos + applyLags.getQuorumLagNanos(),
                 weight,
-                window.getUsedWeight() - weight + (long) weight * waitingWrites.size());
+                forwardedWrites.getInt(slot, WINDOW_SIZE),
+                SENDER_LOADS[forwardedWrites.getInt(slot, SENDER_LOAD)]);
     }
 
-    /** Records that the replica applied an entry that was {@code ageMillis} old while it served. */
-    public void recordEntryAge(long ageMillis) {
-        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, ageMillis);
+    public ApplyLagExchange getApplyLags() {
+        return applyLags;
     }
 
-    public WriteLoad.ReplicaLoad measureLoad() {
-        GroupStatus status = replica.getGroupStatus();
-        commitDelay.recordQuorum(status.term(), status.servingSiteMask());
-        int writeCount = getOutstandingCount() + waitingWrites.size();
-        // A replica without clients of its own has a backlog only in the log.
-        long applyLagNanos = TimeUnit.MILLISECONDS.toNanos(maxEntryAgeMillis - MAX_COMMIT_MILLIS);
-        maxEntryAgeMillis = 0;
-        return new WriteLoad.ReplicaLoad(
-                status.leaderNode() == NodeIds.NONE ? NodeIds.NONE : NodeIds.getSite(status.leaderNode()),
-                Math.max(applyLagNanos, commitDelay.measureDelayNanos(writeCount == 0, context.getNowNanos())),
-                writeCount);
+    /** Counts a write of any origin that the replica has applied. */
+    public void countAppliedWrite(int participantId) {
+        admission.countAppliedWrite(participantId);
+    }
+
+    /** Returns how much queues add to a commit. */
+    public long getDelayNanos() {
+        return window.getDelayNanos();
+    }
+
+    public int getWaitingCount() {
+        return admission.getWaitingCount();
     }
 
     public void onTick() {
+        GroupStatus status = replica.getGroupStatus();
+        applyLags.onTick();
+        window.onTick(
+                status.term(),
+                status.connectedSiteMask(),
+                context.getReplicaCount(),
+                context.getClusterTimeMillis(),
+                context.getNowNanos());
         PeerLink leader = replica.findLinkToLeader();
         if (leader != null) {
             if (leader.equals(monitoredLink) && leader.getInterruptionCount() != interruptionCount) {
@@ -377,7 +405,7 @@ public final class WriteForwarder {
             }
         }
         forwardUnsentWrites();
-        waitingWrites.expireWrites(context.getNowNanos());
+        admission.onTick(context.getNowNanos());
     }
 
     private void sendFenceIfDue(PeerLink leader) {

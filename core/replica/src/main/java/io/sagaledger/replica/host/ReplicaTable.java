@@ -2,12 +2,17 @@ package io.sagaledger.replica.host;
 
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
+import io.sagaledger.replica.AdmissionStatus;
+import io.sagaledger.replica.admission.ReadScheduler;
+import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.LocalReplicas;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
 import io.sagaledger.replica.worker.WorkerCondition;
+import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaTable implements LocalReplicas {
     private final @Nullable ShardReplica[] replicasByShard;
     private final ReplyDispatcher replies;
+    private final ReadScheduler reads;
     private final List<ShardReplica> replicas = new ArrayList<>();
     /** The shards that have moved away from this node, or have moved to it and not had a quorum since. */
     private final BitSet movingShards = new BitSet();
@@ -29,9 +35,30 @@ final class ReplicaTable implements LocalReplicas {
     private final BitSet unbypassedShards = new BitSet();
     private final BitSet stationaryShards = new BitSet();
 
-    ReplicaTable(int groupCount, ReplyDispatcher replies) {
+    ReplicaTable(HostContext context, ReplyDispatcher replies) {
         this.replies = replies;
-        replicasByShard = new ShardReplica[groupCount];
+        replicasByShard = new ShardReplica[context.getTopology().sharding().getGroupCount()];
+        reads = new ReadScheduler(context, replies, this::startRequest);
+    }
+
+    ReadScheduler getReads() {
+        return reads;
+    }
+
+    AdmissionStatus getAdmissionStatus() {
+        List<WriteForwarder> writes =
+                replicas.stream().map(ShardReplica::getWrites).toList();
+        return new AdmissionStatus(
+                writes.stream()
+                        .mapToLong(WriteForwarder::getDelayNanos)
+                        .sorted()
+                        .skip(writes.size() / 2)
+                        .findFirst()
+                        .orElse(0),
+                reads.getWaitingCount()
+                        + writes.stream()
+                                .mapToInt(WriteForwarder::getWaitingCount)
+                                .sum());
     }
 
     void add(ShardReplica replica) {
@@ -82,6 +109,14 @@ final class ReplicaTable implements LocalReplicas {
 
     @Override
     public void executeRequest(RequestRow request, int sink, long callId) {
+        if (request.getWorkClass() == WorkClass.READ) {
+            reads.submitRead(request, sink, callId);
+        } else {
+            startRequest(request, sink, callId);
+        }
+    }
+
+    private void startRequest(RequestRow request, int sink, long callId) {
         ShardReplica replica = findReplica(request.getShard());
         if (replica == null) {
             replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);

@@ -6,12 +6,13 @@ import io.sagaledger.consensus.ConsensusListener;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.TickRotation;
+import io.sagaledger.replica.AdmissionStatus;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.Topology;
-import io.sagaledger.replica.WriteLoad;
+import io.sagaledger.replica.admission.SurgeDetector;
 import io.sagaledger.replica.channel.ChannelExchange;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
@@ -29,6 +30,7 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.WriteLookup;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.CallServer;
@@ -77,6 +79,7 @@ public final class ShardHost implements ConsensusListener {
     private final ChannelExchange channels;
     private final TickRotation ticks;
     private final EndpointScheduler endpoints;
+    private final SurgeDetector surges = new SurgeDetector();
     private final InstallationPacer installations = new InstallationPacer();
     private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
 
@@ -86,12 +89,10 @@ public final class ShardHost implements ConsensusListener {
     /** The one that started the latest checkpoint. */
     private @Nullable Checkpointer checkpointer;
 
-    private WriteLoad writeLoad = WriteLoad.IDLE;
-
     public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
         context = new HostContext(config, topology, protocol, environment);
         replies = new ReplyDispatcher(protocol);
-        replicas = new ReplicaTable(topology.sharding().getGroupCount(), replies);
+        replicas = new ReplicaTable(context, replies);
         decoder = new EntryDecoder(protocol);
         channels = new ChannelExchange(context);
         router = new Router(context, replicas, replies);
@@ -105,8 +106,8 @@ public final class ShardHost implements ConsensusListener {
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(
-                new ShardReplica(context, shard, store, router, replies, endpoints, installations, decoder, channels));
+        replicas.add(new ShardReplica(
+                context, shard, store, router, replies, endpoints, installations, surges, decoder, channels));
         context.setReplicaCount(replicas.getAll().size());
     }
 
@@ -137,10 +138,15 @@ public final class ShardHost implements ConsensusListener {
 
     /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
     public void submitRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+        submitRequest(principal, request, RequestSource.SINGLE_REQUEST, callback);
+    }
+
+    public void submitRequest(
+            Principal principal, MachineRequest request, RequestSource source, Consumer<MachineResponse> callback) {
         switch (request) {
             case CutRequest query when query.capturesSnapshot() -> snapshotQueries.addQuery(principal, query, callback);
             case CutRequest query -> startCut(principal, query, callback);
-            default -> routeRequest(principal, request, callback);
+            default -> routeRequest(principal, request, source, callback);
         }
     }
 
@@ -148,10 +154,11 @@ public final class ShardHost implements ConsensusListener {
         new CutCoordinator(context, router, principal, query, callback).startCut();
     }
 
-    private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+    private void routeRequest(
+            Principal principal, MachineRequest request, RequestSource source, Consumer<MachineResponse> callback) {
         int shard = request.getShard(context.getTopology().sharding());
         if (hasShard(shard)) {
-            callbackClient.submitRequest(principal, request, shard, callback);
+            callbackClient.submitRequest(principal, request, shard, source, callback);
         } else {
             callback.accept(createShardNotFound(shard));
         }
@@ -280,6 +287,7 @@ public final class ShardHost implements ConsensusListener {
             nextTickNanos = context.getNowNanos() + TICK_INTERVAL_NANOS;
             onTick();
         }
+        replicas.getReads().flushReads();
         long deadlineNanos = Math.min(nextTickNanos, endpoints.flushCalls());
         for (ShardReplica replica : replicas.getAll()) {
             deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
@@ -288,6 +296,7 @@ public final class ShardHost implements ConsensusListener {
         for (ShardReplica replica : replicas.getAll()) {
             deadlineNanos = replica.hasLocalReads() ? context.getNowNanos() : deadlineNanos;
         }
+        deadlineNanos = replicas.getReads().getWaitingCount() > 0 ? context.getNowNanos() : deadlineNanos;
         channels.flushRows();
         context.sendFrames();
         return deadlineNanos;
@@ -310,15 +319,10 @@ public final class ShardHost implements ConsensusListener {
                     due.stream().map(ShardReplica::getCheckpointer).toList());
         }
         router.onTick();
-        if (ticks.isRoundComplete()) {
-            writeLoad = WriteLoad.combineLoads(
-                    all.stream().map(ShardReplica::measureWriteLoad).toList());
-        }
     }
 
-    /** Returns the load at the latest tick. */
-    public WriteLoad getWriteLoad() {
-        return writeLoad;
+    public AdmissionStatus getAdmissionStatus() {
+        return replicas.getAdmissionStatus();
     }
 
     public List<ShardStatus> getReplicaStatuses() {

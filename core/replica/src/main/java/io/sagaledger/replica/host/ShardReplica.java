@@ -9,8 +9,8 @@ import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
-import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.admission.ForwardFence;
+import io.sagaledger.replica.admission.SurgeDetector;
 import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelExchange;
@@ -36,6 +36,7 @@ import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.Sharding;
@@ -114,6 +115,7 @@ final class ShardReplica implements ReplicaView {
             ReplyDispatcher replies,
             EndpointScheduler endpoints,
             InstallationPacer installations,
+            SurgeDetector surges,
             EntryDecoder decoder,
             ChannelExchange channels) {
         this.decoder = decoder;
@@ -139,7 +141,7 @@ final class ShardReplica implements ReplicaView {
                 gate,
                 () -> state.getChannels().getSuspensions().captureGenerations(shard));
         reads = new ReadBarrierQueue(context, shard, this::getMachine, replies);
-        writes = new WriteForwarder(context, this, this::getMachine, results, reads, replies, this::admitWrite);
+        writes = new WriteForwarder(context, this, this::getMachine, results, reads, replies, surges, this::admitWrite);
         timedReads = new LogTimeQueue(context, this, this::getState, this::addFence);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(
@@ -296,6 +298,7 @@ final class ShardReplica implements ReplicaView {
                         message.readVarLong(),
                         message.readLong());
             case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
+            case APPLY_LAG -> writes.getApplyLags().onReport(NodeIds.getSite(link.getNode()), message);
             case UPLOAD_OFFER -> uploads.onOffer(link, message);
             case UPLOAD_GRANT -> uploads.onGrant(message.readVarLong());
             case PROPOSE_ARCHIVE_UPDATE -> uploads.onProposal(message);
@@ -322,9 +325,7 @@ final class ShardReplica implements ReplicaView {
             ownership.updateOwner();
             writes.onEpochStarted(entry.term());
         }
-        if (serving) {
-            writes.recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
-        }
+        writes.getApplyLags().onEntryApplied(entry.timeMillis(), entry.payload().length);
         publishSettings();
         timedReads.onEntryApplied();
 
@@ -483,8 +484,8 @@ final class ShardReplica implements ReplicaView {
         uploads.onTick();
     }
 
-    WriteLoad.ReplicaLoad measureWriteLoad() {
-        return writes.measureLoad();
+    WriteForwarder getWrites() {
+        return writes;
     }
 
     void expireCalls() {
@@ -548,8 +549,13 @@ final class ShardReplica implements ReplicaView {
         }
 
         @Override
-        public void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result) {
+        public void onWriteApplied(
+                long requestId, Principal principal, MachineRequest write, @Nullable ApplyResult result) {
             ownership.onWriteApplied(write);
+            // The cluster's own writes, such as verdicts, belong to the work of a participant.
+            if (!principal.isOperator()) {
+                writes.countAppliedWrite(principal.participantId());
+            }
             if (result != null) {
                 writes.onWriteApplied(requestId, result);
             }

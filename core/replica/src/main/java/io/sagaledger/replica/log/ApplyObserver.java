@@ -3,6 +3,7 @@ package io.sagaledger.replica.log;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Receives what applying a log entry means for the runtime. The state machine's own outputs are effects. */
@@ -13,7 +14,7 @@ public interface ApplyObserver {
     }
 
     /** Reports a write; {@code result} is present in the site that forwarded it. */
-    void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result);
+    void onWriteApplied(long requestId, Principal principal, MachineRequest write, @Nullable ApplyResult result);
 
     /** Reports that the key of a write that this site forwarded is in use. */
     void onRetryApplied(long requestId);

@@ -248,10 +248,9 @@ public final class EntryApplier implements EntrySink {
         }
         for (int index = 0; index < writes.size(); index++) {
             MachineRequest write = writes.get(index);
+            Principal principal = batch.principals.get(index);
             observer.onWriteApplied(
-                    requestIds[index],
-                    write,
-                    machine.applyWrite(batch.principals.get(index), write, hasLocalOrigin[index]));
+                    requestIds[index], principal, write, machine.applyWrite(principal, write, hasLocalOrigin[index]));
         }
         messageHeaders.clear();
         batch = new Batch();

@@ -11,6 +11,10 @@ public record Refusal(Kind kind, String detail) {
     public static final Refusal SHARD_OVERLOADED =
             new Refusal(Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
+    /** The caller has one of the longest queues for the shard, so its next requests of that kind would be refused too. */
+    public static final Refusal QUEUE_FULL = new Refusal(
+            Kind.OVERLOADED, "Too many of the caller's requests wait for this shard. The request had no effect.");
+
     public enum Kind implements Coded {
         /** The attempt has no effect, ever. */
         OVERLOADED(1),

@@ -23,6 +23,7 @@ public final class RequestRow extends RowRecord {
     private static final RowField IDEMPOTENCY = ENVELOPE.addField(2);
     private static final RowField CONFIRMED = ENVELOPE.addField(1);
     private static final RowField MIN_FEATURE_LEVEL = ENVELOPE.addField(7);
+    private static final RowField SOURCE = ENVELOPE.addField(2);
     private static final RowField WEIGHT = ENVELOPE.addField(Integer.SIZE);
     private static final int SHARD = ENVELOPE.addColumn();
     private static final int PARTICIPANT_ID = ENVELOPE.addColumn();
@@ -32,6 +33,7 @@ public final class RequestRow extends RowRecord {
     public static final int CAPACITY = new RequestRow().getCapacity();
 
     private static final WorkClass[] WORK_CLASSES = WorkClass.values();
+    private static final RequestSource[] SOURCES = RequestSource.values();
     private static final Idempotency[] IDEMPOTENCIES = Idempotency.values();
 
     /** The view that {@link #viewRequest} last created, and its type. */
@@ -81,6 +83,15 @@ public final class RequestRow extends RowRecord {
         setEnvelope(SHARD, shard);
         setEnvelope(PARTICIPANT_ID, principal.participantId());
         setEnvelope(TOKEN, principal.encodeToken());
+    }
+
+    /** Follows {@link #setEnvelope}, which leaves the source at {@link RequestSource#SINGLE_REQUEST}. */
+    public void setSource(RequestSource source) {
+        setEnvelope(SOURCE.column(), getEnvelope(SOURCE.column()) | SOURCE.toBits(source.ordinal()));
+    }
+
+    public RequestSource getSource() {
+        return SOURCES[getAttribute(SOURCE)];
     }
 
     public WorkClass getWorkClass() {

@@ -15,7 +15,7 @@ final class TimerPacer {
 
     private static final int MIN_SHARD_COUNT = 4;
 
-    /** Below the delay at which admission control refuses writes. */
+    /** Below the delay at which the write windows shrink. */
     private static final long TARGET_DELAY_NANOS = 20_000_000;
 
     /** About one commit, after which a change shows in the delay. */

@@ -5,6 +5,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.Objects;
@@ -25,10 +26,15 @@ public final class CallbackClient implements ClientSink {
     }
 
     public void submitRequest(
-            Principal principal, MachineRequest request, int shard, Consumer<MachineResponse> callback) {
+            Principal principal,
+            MachineRequest request,
+            int shard,
+            RequestSource source,
+            Consumer<MachineResponse> callback) {
         callbacks.add(++lastRequestId, callback);
-        router.routeRequest(
-                RequestRow.of(principal, request, shard, protocol.getRequestFormat()), client, lastRequestId);
+        RequestRow row = RequestRow.of(principal, request, shard, protocol.getRequestFormat());
+        row.setSource(source);
+        router.routeRequest(row, client, lastRequestId);
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class LookupClient implements ClientSink {
         waitingWrites.set(slot, CLIENT, client);
         waitingWrites.set(slot, REQUEST_ID, requestId);
         waitingWrites.storeRecord(slot, request);
+        workingRead.setSource(request.getSource());
         if (!router.tryRouteOnce(workingRead, ownClient, lastLookupId)) {
             routeWrite(lastLookupId, null);
         }

@@ -5,6 +5,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WriteCall;
 import io.sagaledger.replica.worker.HostContext;
@@ -39,7 +40,13 @@ public final class ResolutionClient implements ClientSink {
         MachineRequest write = request.decodeRequest(protocol.getRequestFormat());
         protocol.getWriteLookup()
                 .resolveWrite(
-                        write, new Resolution(request.getPrincipal(), write, router.getClient(client), requestId));
+                        write,
+                        new Resolution(
+                                request.getPrincipal(),
+                                write,
+                                request.getSource(),
+                                router.getClient(client),
+                                requestId));
     }
 
     @Override
@@ -60,11 +67,18 @@ public final class ResolutionClient implements ClientSink {
     private final class Resolution implements WriteCall {
         private final Principal principal;
         private final MachineRequest unresolvedWrite;
+        private final RequestSource source;
         private final ClientSink client;
         private final long requestId;
         private final long startNanos = context.getNowNanos();
 
-        Resolution(Principal principal, MachineRequest unresolvedWrite, ClientSink client, long requestId) {
+        Resolution(
+                Principal principal,
+                MachineRequest unresolvedWrite,
+                RequestSource source,
+                ClientSink client,
+                long requestId) {
+            this.source = source;
             this.principal = principal;
             this.unresolvedWrite = unresolvedWrite;
             this.client = client;
@@ -83,21 +97,17 @@ public final class ResolutionClient implements ClientSink {
 
         @Override
         public void submitRequest(MachineRequest request, Consumer<MachineResponse> callback) {
-            requests.submitRequest(principal, request, getShard(request), callback);
+            requests.submitRequest(principal, request, getShard(request), source, callback);
         }
 
         @Override
         public void submitWrite(
                 MachineRequest write, Predicate<ResponseRow> isFinal, Consumer<MachineResponse> callback) {
             attempts.add(++lastAttemptId, new Attempt(this, isFinal, callback));
-            writes.routeRequest(
-                    RequestRow.of(
-                            principal,
-                            write,
-                            getShard(write),
-                            context.getProtocol().getRequestFormat()),
-                    ownClient,
-                    lastAttemptId);
+            RequestRow row = RequestRow.of(
+                    principal, write, getShard(write), context.getProtocol().getRequestFormat());
+            row.setSource(source);
+            writes.routeRequest(row, ownClient, lastAttemptId);
         }
 
         /** A client that repeats the write resolves it again. */

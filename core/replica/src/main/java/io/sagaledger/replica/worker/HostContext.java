@@ -69,6 +69,10 @@ public final class HostContext {
         this.topology = topology;
     }
 
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
     public void setReplicaCount(int replicaCount) {
         this.replicaCount = replicaCount;
     }

@@ -28,6 +28,8 @@ public enum MessageType implements Coded {
     PROPOSE_SUSPENSION(20),
     /** From a follower to its leader: how far the follower's state may grow. */
     CAPACITY(21),
+    /** From a replica that applies late to the others: how old its latest entries were. */
+    APPLY_LAG(34),
     /** From a follower to its leader: the follower reaches the archive. */
     UPLOAD_OFFER(24),
     /** From the owner to a follower, which uploads instead of it for a few seconds. */

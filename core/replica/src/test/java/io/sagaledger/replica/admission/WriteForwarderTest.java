@@ -42,10 +42,10 @@ class WriteForwarderTest {
     void otherReplicaQueuesAndThenRefusesThem(Health health, boolean owner) {
         exceedWindow(createForwarder(health, owner));
 
-        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED);
+        assertThat(replies).containsExactly(WriteForwarder.QUEUE_FULL);
     }
 
-    /** Submits one write more than the window takes, and another 3 s later. */
+    /** Submits one write more than the window takes, and another 4 s later. */
     private void exceedWindow(WriteForwarder forwarder) {
         for (int index = 0; index <= HostConfig.DEFAULT_MIN_WRITE_WINDOW; index++) {
             forwarder.submitWrite(
@@ -53,7 +53,7 @@ class WriteForwarderTest {
                     ReplyDispatcher.CALLBACK_SINK,
                     dispatcher.addCallback(replies::add));
         }
-        nowNanos += Duration.ofSeconds(3).toNanos();
+        nowNanos += Duration.ofSeconds(4).toNanos();
         context.readClock();
         forwarder.submitWrite(
                 new TestRequest(1).toRow(Principal.OPERATOR),
@@ -76,6 +76,7 @@ class WriteForwarderTest {
                 Stubs.createResolver(context, dispatcher),
                 new ReadBarrierQueue(context, 0, () -> machine, dispatcher),
                 dispatcher,
+                new SurgeDetector(),
                 (_, _, _, _) -> {});
     }
 }

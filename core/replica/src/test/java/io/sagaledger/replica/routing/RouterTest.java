@@ -13,6 +13,7 @@ import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
@@ -249,7 +250,7 @@ class RouterTest implements LocalReplicas {
     }
 
     private void submitWrite(Principal caller, Consumer<MachineResponse> callback) {
-        callbackClient.submitRequest(caller, new TestRequest(1), 0, callback);
+        callbackClient.submitRequest(caller, new TestRequest(1), 0, RequestSource.SINGLE_REQUEST, callback);
     }
 
     private void runTicks(int durationMillis) {

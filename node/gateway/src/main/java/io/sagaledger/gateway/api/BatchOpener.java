@@ -48,10 +48,7 @@ final class BatchOpener implements ExchangeListener {
                 Math.min(budget.getMaxCapacityBytes(), 2 * budget.getCapacityBytes()) / BUDGET_TO_BUFFER_RATIO);
         ParticipantQueue queue =
                 context.gateway().queues().getQueue(request.credential().principal());
-        if (BatchStream.isSmallBatch(exchange.getHead())) {
-            queue.checkSmallBatchAllowed();
-        }
-        this.memoryWaiter = BatchStream.createMemoryWaiter(context, exchange.getHead(), queue, this::startBuffering);
+        this.memoryWaiter = new MemoryWaiter(context, this::startBuffering, queue, memory, true);
     }
 
     static void openBatch(LoopContext context, ApiRequest request) {
@@ -73,7 +70,13 @@ final class BatchOpener implements ExchangeListener {
         }
         if (buffered) {
             exchange.setCloseAction(memoryWaiter::cancelRetry);
-            startBuffering();
+            if (!tryStartBuffering()) {
+                if (!memoryWaiter.hasRoomToWait()) {
+                    throw MemoryWaiter.createRefusal();
+                }
+                exchange.suspendIdleTimeout();
+                memoryWaiter.scheduleRetry();
+            }
         } else if (exchange.tryReserveInputWindow() && hasRoomForLines(0)) {
             new BatchStream(context, request, includeSteps, body).startStreaming();
         } else {
@@ -82,14 +85,19 @@ final class BatchOpener implements ExchangeListener {
     }
 
     private void startBuffering() {
-        if (tryReserveContent(Math.max(0, exchange.getHead().contentLength()))) {
-            memoryWaiter.resetDelay();
-            exchange.enlargeInputWindow();
-            exchange.setListener(this);
-        } else {
-            exchange.suspendIdleTimeout();
+        if (!tryStartBuffering()) {
             memoryWaiter.scheduleRetry();
         }
+    }
+
+    private boolean tryStartBuffering() {
+        if (!tryReserveContent(Math.max(0, exchange.getHead().contentLength()))) {
+            return false;
+        }
+        memoryWaiter.resetDelay();
+        exchange.enlargeInputWindow();
+        exchange.setListener(this);
+        return true;
     }
 
     @Override

@@ -12,17 +12,16 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
-import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.gateway.operation.RequestSubmitter;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.gateway.operation.SettingsWindow;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.WorkClass;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -51,11 +50,9 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     private static final long REVOCATION_CHECK_MILLIS = 500;
 
-    private static final byte[] TRANSFER_PREFIX = "{\"op\":\"create_transfer\"".getBytes(StandardCharsets.US_ASCII);
-
     private final LoopContext context;
     private final ParticipantQueue queue;
-    private final ParticipantQueue.Source source;
+    private final RequestSource source;
     private final RetryingSubmitter retries;
 
     private final Exchange exchange;
@@ -83,8 +80,6 @@ final class BatchStream implements ExchangeListener, OperationSource {
     private boolean requestEnded;
     private boolean yielded;
     private boolean revoked;
-    /** Whether load delays the current line instead of refusing it. */
-    private boolean waiting;
 
     /** {@code queuedInput} has the content that has already been read. */
     BatchStream(LoopContext context, ApiRequest request, boolean includeSteps, ContentQueue queuedInput) {
@@ -95,33 +90,24 @@ final class BatchStream implements ExchangeListener, OperationSource {
         this.queue = context.gateway().queues().getQueue(credential.principal());
         this.source = selectSource(exchange.getHead().contentLength());
         this.retries = new RetryingSubmitter(
-                context.backendClient(), context.eventLoop(), () -> exchange.isClosed() || !queue.canWait(source));
+                context.backendClient().createSubmitter(source),
+                context.eventLoop(),
+                () -> exchange.isClosed() || !source.canWait());
         this.reservation = exchange.getMemory().getReservation();
         this.endedLines = new EndedLines(context.gateway().metrics(), queue, reservation);
         this.queuedInput = queuedInput;
         this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
         this.writer = new BatchResultWriter(exchange, context.output(), includeSteps);
         this.flush = context.flushQueue().createFlush(this::continueBatch);
-        this.memoryWaiter = createMemoryWaiter(context, exchange.getHead(), queue, flush::scheduleFlush);
+        this.memoryWaiter = new MemoryWaiter(
+                context, flush::scheduleFlush, queue, exchange.getMemory(), source == RequestSource.SMALL_BATCH);
     }
 
-    private static ParticipantQueue.Source selectSource(long contentLength) {
+    private static RequestSource selectSource(long contentLength) {
         if (contentLength == RequestHead.UNKNOWN_LENGTH) {
-            return ParticipantQueue.Source.STREAM;
+            return RequestSource.STREAM;
         }
-        return contentLength <= MAX_SMALL_BATCH_BYTES
-                ? ParticipantQueue.Source.SMALL_BATCH
-                : ParticipantQueue.Source.FILE;
-    }
-
-    static boolean isSmallBatch(RequestHead head) {
-        return selectSource(head.contentLength()) == ParticipantQueue.Source.SMALL_BATCH;
-    }
-
-    static MemoryWaiter createMemoryWaiter(
-            LoopContext context, RequestHead head, ParticipantQueue queue, Runnable retryAction) {
-        return new MemoryWaiter(
-                context.eventLoop(), retryAction, isSmallBatch(head) ? queue::addStalledBatches : _ -> {});
+        return contentLength <= MAX_SMALL_BATCH_BYTES ? RequestSource.SMALL_BATCH : RequestSource.FILE;
     }
 
     /** Returns the size of the buffers for a line, for the rest of its block, and for results. */
@@ -137,8 +123,42 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     /** Starts a batch that is buffered whole. It needs no timer, because it checks its token whenever it continues. */
     void startBuffered() {
+        if (source == RequestSource.SMALL_BATCH
+                && !(memoryWaiter.hasRoomToWait()
+                        && (memoryWaiter.hasRoomForDecisions() || queue.getOutstandingCount() == 0))
+                && !startsWithDecision()) {
+            context.responder().sendResult(exchange, MemoryWaiter.createRefusal());
+            return;
+        }
         startResponse();
         onRequestEnd();
+    }
+
+    /** Returns whether the first line of a buffered batch finishes admitted work, which an acknowledgement also does. */
+    private boolean startsWithDecision() {
+        while (!splitter.isLineComplete() && (currentBlock.isReadable() || !queuedInput.isEmpty())) {
+            currentBlock = currentBlock.isReadable() ? currentBlock : queuedInput.removeBlock();
+            splitter.readContent(currentBlock);
+        }
+        splitter.endInput();
+        Fields fields = context.clearFields();
+        int start = splitter.getLineStart();
+        try {
+            if (!splitter.isLineComplete()
+                    || !context.parser()
+                            .parseLine(splitter.getBuffer(), start, start + splitter.getLineLength(), fields)) {
+                return false;
+            }
+            Operation operation = Operation.resolveBatchLine(fields);
+            return operation == null || !isNewWork(operation, fields);
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    private static boolean isNewWork(Operation operation, Fields fields) {
+        WorkClass workClass = operation.resolveWorkClass(() -> fields);
+        return workClass == WorkClass.NEW_WRITE || workClass == WorkClass.READ || workClass == WorkClass.CUT;
     }
 
     private void startResponse() {
@@ -191,7 +211,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         writer.sendChunk();
         if (resultCount == lineCount && (revoked || (requestEnded && inputStarted))) {
             exchange.endStream();
-        } else if (inputStarted && requestEnded && source == ParticipantQueue.Source.SMALL_BATCH) {
+        } else if (inputStarted && requestEnded && source == RequestSource.SMALL_BATCH) {
             // A bank can have thousands of these open while their payees' banks decide.
             splitter.releaseBuffer();
             currentBlock = Unpooled.EMPTY_BUFFER;
@@ -256,8 +276,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
         if (lineCount - resultCount >= MAX_OUTSTANDING_LINES || !reservation.hasRoom(requiredBytes)) {
             return false;
         }
-        waiting = queue.canWait(source);
-        if (waiting && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
+        if (source.canWait() && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
             return false;
         }
         try {
@@ -289,20 +308,6 @@ final class BatchStream implements ExchangeListener, OperationSource {
             int maxLineBytes = context.gateway().config().limits().maxLineBytes();
             throw ApiException.of(413, "line_too_long", "the line exceeds " + maxLineBytes + " bytes");
         }
-        // Parsing would be most of the cost of a refusal.
-        if (queue.isLimited()
-                && !revoked
-                && Arrays.equals(
-                        bytes,
-                        start,
-                        start + Math.min(length, TRANSFER_PREFIX.length),
-                        TRANSFER_PREFIX,
-                        0,
-                        TRANSFER_PREFIX.length)
-                && queue.checkBacklog(WorkClass.NEW_WRITE, source) == ParticipantQueue.Outcome.REFUSED) {
-            sendResult(lineCount++, OperationExecutor.OVERLOADED);
-            return true;
-        }
         Fields fields = context.clearFields();
         if (!context.parser().parseLine(bytes, start, start + length, fields)) {
             chargeUnusableLine(BLANK_LINE_NANOS);
@@ -323,7 +328,14 @@ final class BatchStream implements ExchangeListener, OperationSource {
         if (!reservation.hasRoom(requiredBytes)) {
             return false;
         }
-        if (waiting
+        // Without an outstanding operation, nothing would free the reserve.
+        if (source == RequestSource.SMALL_BATCH
+                && !memoryWaiter.hasRoomForNewWork(requiredBytes)
+                && queue.getOutstandingCount() > 0
+                && isNewWork(operation, fields)) {
+            return false;
+        }
+        if (source.canWait()
                 && requiredBytes * context.executor().getWaitingFanOutCount(credential.principal(), exchange)
                         > MAX_WAITING_FAN_OUT_BYTES) {
             return false;
@@ -334,14 +346,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
                 && !settingsChanges.isEmpty()) {
             return false;
         }
-        return switch (queue.admitOperation(operation.resolveWorkClass(() -> fields), length, source)) {
-            case ADMITTED -> tryExecuteOperation(operation, fields);
-            case DELAYED -> false;
-            case REFUSED -> {
-                sendResult(lineCount++, OperationExecutor.OVERLOADED);
-                yield true;
-            }
-        };
+        return tryExecuteOperation(operation, fields);
     }
 
     private boolean tryExecuteOperation(Operation operation, Fields fields) {
@@ -354,7 +359,7 @@ final class BatchStream implements ExchangeListener, OperationSource {
             settingsChanges.put(lineCount, context.gateway().settingsWindow().recordStart(System.nanoTime()));
         }
         try {
-            context.executor().executeOperation(this, waiting, operation, fields, lineCount, resultBytes);
+            context.executor().executeOperation(this, operation, fields, lineCount, resultBytes);
         } catch (RuntimeException exception) {
             if (operation.changesSettings()) {
                 settingsChanges.remove(lineCount);
@@ -384,7 +389,12 @@ final class BatchStream implements ExchangeListener, OperationSource {
     }
 
     @Override
-    public RetryingSubmitter getRetries() {
+    public RequestSource getRequestSource() {
+        return source;
+    }
+
+    @Override
+    public RequestSubmitter getSubmitter() {
         return retries;
     }
 

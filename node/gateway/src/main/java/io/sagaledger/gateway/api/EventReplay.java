@@ -4,7 +4,6 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,9 +34,6 @@ final class EventReplay {
     private final ParticipantQueue queue;
     private final EventPositions positions;
 
-    /** Whether the stream had caught up before. Its participant's other work must not delay it for as long as an overload lasts. */
-    private final boolean hasLeftFeed;
-
     /** The shards of the stream's partition, in ascending order. */
     private final List<ShardReplay> shards;
 
@@ -60,9 +56,7 @@ final class EventReplay {
             EventStream stream,
             ParticipantQueue queue,
             EventPositions positions,
-            long[] endOffsets,
-            boolean hasLeftFeed) {
-        this.hasLeftFeed = hasLeftFeed;
+            long[] endOffsets) {
         this.context = context;
         this.stream = stream;
         this.subscription = stream.getSubscription();
@@ -193,8 +187,8 @@ final class EventReplay {
         boolean hasBuffer;
         long bufferedBytes;
 
-        /** A replay whose pages are full uses only what the participant's other work leaves of its share. */
-        private ParticipantQueue.Source source = ParticipantQueue.Source.FILE;
+        /** While the pages are full, they are spaced by their CPU time. */
+        private boolean paced = true;
 
         private boolean confirmed;
 
@@ -234,9 +228,7 @@ final class EventReplay {
         }
 
         void sendBuffer() {
-            if (hasBuffer
-                    && !hasGap()
-                    && (bufferedBytes == 0 || stream.tryAdmitFeedEvents(bufferedTransfers.size(), bufferedBytes))) {
+            if (hasBuffer && !hasGap() && (bufferedBytes == 0 || stream.tryAdmitFeedEvents(bufferedBytes))) {
                 sendEvents(bufferedTransfers, bufferedOffsets, bufferEndOffset, bufferEndChecksum);
                 clearBuffer();
             }
@@ -264,8 +256,6 @@ final class EventReplay {
         boolean tryStartRead() {
             if (openReadCount >= queue.getMaxEventPageCount()
                     || (openReadCount > 0 && !stream.isMemoryPlentiful())
-                    || queue.checkBacklog(WorkClass.READ, hasLeftFeed ? ParticipantQueue.Source.STREAM : source)
-                            != ParticipantQueue.Outcome.ADMITTED
                     || !reader.tryStartRead(limit ->
                             new ListEvents(shard, getOffset(), limit, confirmed, subscription.includesHolds))) {
                 return false;
@@ -276,7 +266,7 @@ final class EventReplay {
 
         @Override
         public void submitRead(ListEvents read, Consumer<Response> callback) {
-            long delayNanos = source == ParticipantQueue.Source.FILE ? queue.reserveReplayPage() : 0;
+            long delayNanos = paced ? queue.reserveReplayPage() : 0;
             Runnable submission = () -> context.backendClient().submitRequest(subscription.principal, read, callback);
             if (delayNanos == 0) {
                 submission.run();
@@ -288,7 +278,7 @@ final class EventReplay {
         @Override
         public void onReadEnded(Response.@Nullable EventPage page) {
             openReadCount--;
-            source = page != null && page.hasMore() ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
+            paced = page != null && page.hasMore();
             if (page != null) {
                 sendEvents(page.transfers(), page.offsets(), page.nextOffset(), page.checksum());
                 // A page that ends before a known record came from a replica that lags or is cut off.

@@ -53,7 +53,7 @@ final class EventStream implements ExchangeListener {
 
     /** Takes ownership of {@code start}. {@code end} has the confirmed ends of the shards. */
     void startStreaming(EventPositions start, EventPositions end) {
-        EventReplay firstReplay = new EventReplay(context, this, queue, start, end.offsets(), false);
+        EventReplay firstReplay = new EventReplay(context, this, queue, start, end.offsets());
         replay = firstReplay;
         router.addStream(this, end);
         exchange.setListener(this);
@@ -120,8 +120,8 @@ final class EventStream implements ExchangeListener {
             transfers.add(event.getTransfer());
         }
         long byteCount = EventPageReader.estimateBytes(transfers);
-        if (isRevoked() || !tryAdmitFeedEvents(transfers.size(), byteCount)) {
-            replay = new EventReplay(context, this, queue, previousPositions.copy(), previousPositions.offsets(), true);
+        if (isRevoked() || !tryAdmitFeedEvents(byteCount)) {
+            replay = new EventReplay(context, this, queue, previousPositions.copy(), previousPositions.offsets());
             router.setReplaying(this, true);
             endIfRevoked();
             return;
@@ -133,10 +133,10 @@ final class EventStream implements ExchangeListener {
      * Charges events that the feed has read, if they can be sent now. The participant's backlog does not delay them: the replay that
      * would follow costs more than they do.
      */
-    boolean tryAdmitFeedEvents(int eventCount, long byteCount) {
+    boolean tryAdmitFeedEvents(long byteCount) {
         return (!writer.isBusy() || (!writer.isClientSlow() && isMemoryPlentiful()))
                 && getMemory().hasRoom(byteCount)
-                && queue.tryChargeFeedEvents(eventCount, byteCount);
+                && queue.tryChargeFeedEvents(byteCount);
     }
 
     void continueReplay(EventRound round, List<EventRound.Event> events) {

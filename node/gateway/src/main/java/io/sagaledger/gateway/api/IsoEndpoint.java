@@ -222,7 +222,7 @@ final class IsoEndpoint {
                     options,
                     Instant.ofEpochMilli(context.gateway().backend().getLogTimeMillis()),
                     context::clearFields);
-            new IsoExchange(context, request, translator, bytesPerTransaction).startTransactions();
+            new IsoExchange(context, request, translator).startTransactions();
         }
 
         private void rejectMessage(InvalidMessageException fault) {

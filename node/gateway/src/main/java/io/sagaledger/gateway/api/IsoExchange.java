@@ -9,9 +9,9 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.TransferResult;
 import io.sagaledger.gateway.operation.Operation;
-import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.gateway.operation.RequestSubmitter;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.iso20022.CreditTransfer;
 import io.sagaledger.iso20022.InvalidTransaction;
@@ -21,6 +21,7 @@ import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.write.MessageWriter;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,6 @@ final class IsoExchange implements OperationSource {
     /** A transaction's values, its request, and its report as objects and as XML, without its details. */
     private static final int TRANSACTION_BYTES = 3 << 10;
 
-    /** Reading this many bytes of XML costs as much as storing one byte on all replicas. */
-    private static final int XML_BYTES_PER_COST = 4;
-
     /** A larger message is a file, which yields to interactive work. */
     private static final int MAX_INTERACTIVE_COUNT = 100;
 
@@ -44,18 +42,17 @@ final class IsoExchange implements OperationSource {
     private final Exchange exchange;
     private final Credential credential;
     private final ParticipantQueue queue;
-    private final ParticipantQueue.Source source;
+    private final RequestSource source;
     private final RetryingSubmitter retries;
     private final MemoryWaiter waiter;
     private final TransactionTranslator translator;
     private final List<Transaction> transactions;
     private final StatusReport[] reports;
-    private final int xmlCost;
     private int startedCount;
     private int endedCount;
     private boolean hasTemporaryError;
 
-    IsoExchange(LoopContext context, ApiRequest request, TransactionTranslator translator, int bytesPerTransaction) {
+    IsoExchange(LoopContext context, ApiRequest request, TransactionTranslator translator) {
         this.context = context;
         this.translator = translator;
         exchange = request.exchange();
@@ -63,16 +60,16 @@ final class IsoExchange implements OperationSource {
         queue = context.gateway().queues().getQueue(credential.principal());
         transactions = translator.getMessage().transactions();
         reports = new StatusReport[transactions.size()];
-        xmlCost = bytesPerTransaction / XML_BYTES_PER_COST;
         if (reports.length == 1) {
-            source = ParticipantQueue.Source.SINGLE_REQUEST;
+            source = RequestSource.SINGLE_REQUEST;
         } else {
-            source = reports.length <= MAX_INTERACTIVE_COUNT
-                    ? ParticipantQueue.Source.SMALL_BATCH
-                    : ParticipantQueue.Source.FILE;
+            source = reports.length <= MAX_INTERACTIVE_COUNT ? RequestSource.SMALL_BATCH : RequestSource.FILE;
         }
-        retries = new RetryingSubmitter(context.backendClient(), context.eventLoop(), exchange::isClosed);
-        waiter = new MemoryWaiter(context.eventLoop(), this::continueTransactions, _ -> {});
+        retries = new RetryingSubmitter(
+                context.backendClient().createSubmitter(source),
+                context.eventLoop(),
+                () -> exchange.isClosed() || !source.canWait());
+        waiter = new MemoryWaiter(context, this::continueTransactions, queue, exchange.getMemory(), false);
     }
 
     /** Throws a 429 if the participant's memory has no room for the whole message. */
@@ -104,7 +101,7 @@ final class IsoExchange implements OperationSource {
         }
     }
 
-    /** Returns false if the transaction must wait for the participant's share. */
+    /** Returns false if the transaction must wait for refused ones, or for the participant's limits. */
     private boolean tryStartTransaction(int index) {
         Transaction transaction = transactions.get(index);
         if (transaction instanceof InvalidTransaction invalid) {
@@ -115,31 +112,23 @@ final class IsoExchange implements OperationSource {
             recordResult(index, ApiException.of(Credential.INVALID_TOKEN));
             return true;
         }
-        boolean canWait = queue.canWait(source);
-        if (canWait && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
+        if (source.canWait() && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
             return false;
         }
-        ParticipantQueue.Outcome outcome = queue.admitOperation(
-                TransactionTranslator.getWorkClass(transaction), xmlCost + getDetailBytes(transaction), source);
-        if (outcome == ParticipantQueue.Outcome.REFUSED) {
-            recordResult(index, OperationExecutor.OVERLOADED);
-        } else if (outcome == ParticipantQueue.Outcome.ADMITTED) {
-            executeTransaction(index, transaction, canWait);
-        }
-        return outcome != ParticipantQueue.Outcome.DELAYED;
+        executeTransaction(index, transaction);
+        return true;
     }
 
-    private void executeTransaction(int index, Transaction transaction, boolean canWait) {
+    private void executeTransaction(int index, Transaction transaction) {
         try {
             Fields fields = context.clearFields();
             Operation operation = translator.translateDirectly(transaction, fields);
             if (operation != null) {
-                context.executor().executeOperation(this, canWait, operation, fields, index, 0);
+                context.executor().executeOperation(this, operation, fields, index, 0);
             } else {
                 context.executor()
                         .executeCall(
                                 this,
-                                canWait,
                                 index,
                                 call -> translator.executeTransaction(transaction, call, fields.getShardCount()));
             }
@@ -164,7 +153,12 @@ final class IsoExchange implements OperationSource {
     }
 
     @Override
-    public RetryingSubmitter getRetries() {
+    public RequestSource getRequestSource() {
+        return source;
+    }
+
+    @Override
+    public RequestSubmitter getSubmitter() {
         return retries;
     }
 

@@ -9,7 +9,6 @@ import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.JsonOutput;
-import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.FieldSet;
@@ -35,7 +34,6 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     private final LoopContext context;
     private final Exchange exchange;
     private final Credential credential;
-    private final ParticipantQueue queue;
     private final MessageStreams.Stream source;
     private final Future<?> timer;
     private boolean started;
@@ -46,7 +44,6 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
-        this.queue = context.gateway().queues().getQueue(credential.principal());
         this.timer = context.scheduleRepeatedly(this::onTick, TICK_MILLIS);
         this.source = streams.openStream(credential.principal().participantId(), this);
     }
@@ -95,7 +92,6 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     public void onLines(byte[] lines, int requestCount) {
         runOnEventLoop(() -> {
             idleTickCount = 0;
-            queue.expectVerdicts(requestCount);
             exchange.sendContent(Unpooled.wrappedBuffer(lines));
             updateWritability();
         });

@@ -7,14 +7,12 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
-import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -41,12 +39,6 @@ final class OperationEndpoint {
         BodyAggregator.readBody(context, request, body -> {
             ParticipantQueue queue =
                     context.gateway().queues().getQueue(request.credential().principal());
-            WorkClass workClass = operation.resolveWorkClass(() -> collectFields(request, body));
-            if (queue.admitOperation(workClass, body.length, ParticipantQueue.Source.SINGLE_REQUEST)
-                    != ParticipantQueue.Outcome.ADMITTED) {
-                context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
-                return;
-            }
             executeOperation(
                     new SingleRequest(
                             context.responder(), exchange, request.credential().principal(), queue),
@@ -86,7 +78,7 @@ final class OperationEndpoint {
             throw MemoryWaiter.createRefusal();
         }
         try {
-            context.executor().executeOperation(source, false, operation, fields, 0, 0);
+            context.executor().executeOperation(source, operation, fields, 0, 0);
         } catch (RuntimeException exception) {
             memory.endOperation();
             throw exception;

@@ -22,7 +22,7 @@ import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.window.GetWindow;
 import io.sagaledger.model.operation.window.WindowCall;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.machine.RequestSource;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,6 @@ final class StatementStream implements ExchangeListener, OperationSource {
     private final Exchange exchange;
     private final Credential credential;
     private final ParticipantQueue queue;
-    private final MemoryWaiter waiter;
     private final RetryingSubmitter retries;
     private @Nullable WindowStatement statement;
     private boolean awaitsClient;
@@ -53,8 +52,8 @@ final class StatementStream implements ExchangeListener, OperationSource {
         exchange = request.exchange();
         credential = request.credential();
         queue = context.gateway().queues().getQueue(credential.principal());
-        waiter = new MemoryWaiter(context.eventLoop(), this::readNextPage, _ -> {});
-        retries = new RetryingSubmitter(context.backendClient(), context.eventLoop(), exchange::isClosed);
+        retries = new RetryingSubmitter(
+                context.backendClient().createSubmitter(RequestSource.FILE), context.eventLoop(), exchange::isClosed);
     }
 
     static void openStream(LoopContext context, ApiRequest request) {
@@ -70,10 +69,6 @@ final class StatementStream implements ExchangeListener, OperationSource {
     }
 
     private void readTotals(int window, @Nullable String name) {
-        if (queue.admitOperation(WorkClass.READ, 0, ParticipantQueue.Source.SINGLE_REQUEST)
-                != ParticipantQueue.Outcome.ADMITTED) {
-            throw ApiException.of(Backend.OVERLOADED);
-        }
         if (!exchange.getMemory().tryRetainBytes(STREAM_BYTES)) {
             throw MemoryWaiter.createRefusal();
         }
@@ -81,7 +76,6 @@ final class StatementStream implements ExchangeListener, OperationSource {
         context.executor()
                 .executeCall(
                         this,
-                        false,
                         0,
                         call -> new WindowCall(call, context.gateway().config().shardCount(), window, name)
                                 .readWindow(response -> {
@@ -152,12 +146,8 @@ final class StatementStream implements ExchangeListener, OperationSource {
             exchange.endStream();
         } else if (credential.isRevoked(context.gateway().settings())) {
             exchange.abortResponse();
-        } else if (queue.admitOperation(WorkClass.READ, 0, ParticipantQueue.Source.FILE)
-                == ParticipantQueue.Outcome.ADMITTED) {
-            waiter.resetDelay();
-            retries.submitRequest(credential.principal(), request, response -> addPage(source, response));
         } else {
-            waiter.scheduleRetry();
+            retries.submitRequest(credential.principal(), request, response -> addPage(source, response));
         }
     }
 

@@ -50,6 +50,10 @@ public final class RequestMemory {
         return Objects.requireNonNull(reservation, "the request has no participant");
     }
 
+    public long getRetainedBytes() {
+        return retainedBytes;
+    }
+
     /** Makes the caller responsible for releasing the retained bytes from {@link #getReservation}, and returns them. */
     public long takeRetainedBytes() {
         long byteCount = retainedBytes;

@@ -24,7 +24,6 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
-import io.sagaledger.replica.machine.WorkClass;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -68,14 +67,6 @@ public final class TransactionTranslator {
 
     public @Nullable String getSenderBic() {
         return sender.delivery().bic();
-    }
-
-    public static WorkClass getWorkClass(Transaction transaction) {
-        return switch (transaction) {
-            case CreditTransfer _, PaymentReturn _, RecallRequest _ -> WorkClass.NEW_WRITE;
-            case StatusReport _, RecallResolution _ -> WorkClass.DECISION;
-            case StatusRequest _, InvalidTransaction _ -> WorkClass.READ;
-        };
     }
 
     /** If one operation executes {@code transaction}, as it does for a payment by IBAN, fills {@code fields} and returns it. */

@@ -8,10 +8,12 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.routing.ClientSink;
@@ -58,7 +60,7 @@ public final class BackendClient implements RequestSubmitter {
         return eventLoop;
     }
 
-    /** Returns the channel for requests without a callback, whose responses {@code receiver} gets. The caller charges a read. */
+    /** Returns the channel for requests without a callback, whose responses {@code receiver} gets. */
     RowChannel openRowChannel(ClientSink receiver) {
         rowReceiver = receiver;
         return this::submitRow;
@@ -69,9 +71,12 @@ public final class BackendClient implements RequestSubmitter {
         channelFlush.scheduleFlush();
     }
 
-    private void submitWithCallback(Principal principal, Request request, Consumer<Response> callback) {
+    private void submitWithCallback(
+            Principal principal, Request request, RequestSource source, Consumer<Response> callback) {
         requestRow.setBody(request, RequestFormat.INSTANCE);
         requestRow.setEnvelope(principal, request, request.getShard(sharding));
+        // A fenced write would miss its deadline in a long queue.
+        requestRow.setSource(request instanceof FencedWrite ? RequestSource.SINGLE_REQUEST : source);
         callbacks.add(nextCallbackId, callback);
         submitRow(requestRow, nextCallbackId++);
     }
@@ -102,33 +107,42 @@ public final class BackendClient implements RequestSubmitter {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (request.getLegCount() > 0) {
-            queues.getQueue(principal).chargeLegs(request.getLegCount());
-        }
+        submitRequest(principal, request, RequestSource.SINGLE_REQUEST, callback);
+    }
+
+    /** Returns a submitter whose requests wait in the queues of {@code source}. */
+    public RequestSubmitter createSubmitter(RequestSource source) {
+        return (principal, request, callback) -> submitRequest(principal, request, source, callback);
+    }
+
+    private void submitRequest(
+            Principal principal, Request request, RequestSource source, Consumer<Response> callback) {
         long delayNanos = request.replaysHistory() ? queues.getQueue(principal).reserveReplayPage() : 0;
         if (delayNanos == 0) {
-            submitNow(principal, request, callback);
+            submitNow(principal, request, source, callback);
         } else {
-            var _ = eventLoop.schedule(() -> submitNow(principal, request, callback), delayNanos, TimeUnit.NANOSECONDS);
+            var _ = eventLoop.schedule(
+                    () -> submitNow(principal, request, source, callback), delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     /** Submits a request of the node itself, for which no participant is charged. */
     public void submitNodeRequest(Request request, Consumer<Response> callback) {
-        submitWithCallback(Principal.OPERATOR, request, callback);
+        submitWithCallback(Principal.OPERATOR, request, RequestSource.SINGLE_REQUEST, callback);
     }
 
-    private void submitNow(Principal principal, Request request, Consumer<Response> callback) {
+    private void submitNow(Principal principal, Request request, RequestSource source, Consumer<Response> callback) {
         submitWithCallback(
-                principal, request, request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback));
+                principal,
+                request,
+                source,
+                request.getWorkClass().isWrite() ? callback : measurePageTime(principal, callback));
     }
 
-    private Consumer<Response> chargeRead(Principal principal, Consumer<Response> callback) {
+    private Consumer<Response> measurePageTime(Principal principal, Consumer<Response> callback) {
         ParticipantQueue queue = queues.getQueue(principal);
-        queue.chargeRead();
         return response -> {
-            int recordCount = countRecords(response);
-            if (recordCount == 0) {
+            if (countRecords(response) == 0) {
                 callback.accept(response);
                 return;
             }
@@ -141,7 +155,7 @@ public final class BackendClient implements RequestSubmitter {
                 case Response.EventPage page -> COLUMN_SCAN_NANOS_PER_RECORD * page.scannedCount();
                 default -> 0;
             };
-            queue.chargePage(recordCount, Math.max(scanNanos, THREADS.getCurrentThreadCpuTime() - startNanos));
+            queue.recordPageTime(Math.max(scanNanos, THREADS.getCurrentThreadCpuTime() - startNanos));
         };
     }
 

@@ -21,8 +21,7 @@ final class OpenRows {
     private static final int REQUEST_ID = 4;
 
     private static final int SLOT_WIDTH = 5;
-    private static final int CAN_WAIT_FLAG = 1;
-    private static final int REPORTS_DURATION_FLAG = 2;
+    private static final int REPORTS_DURATION_FLAG = 1;
     private static final int MIN_SLOT_COUNT = 1 << 10;
     private static final int MAX_SLOTS_PER_ROW = 16;
 
@@ -57,9 +56,8 @@ final class OpenRows {
         slots[offset + INDEX] = start.index();
         slots[offset + RESERVED_BYTES] = start.reservedBytes();
         slots[offset + START_NANOS] = start.startNanos();
-        slots[offset + RUN_AND_FLAGS] = ((long) joinRun(start.source()) << Integer.SIZE)
-                | (start.canWait() ? CAN_WAIT_FLAG : 0)
-                | (reportsDuration ? REPORTS_DURATION_FLAG : 0);
+        slots[offset + RUN_AND_FLAGS] =
+                ((long) joinRun(start.source()) << Integer.SIZE) | (reportsDuration ? REPORTS_DURATION_FLAG : 0);
         slots[offset + REQUEST_ID] = lastRequestId;
         rowCount++;
         return lastRequestId;
@@ -77,7 +75,6 @@ final class OpenRows {
         long runAndFlags = slots[offset + RUN_AND_FLAGS];
         var start = new OperationStart(
                 leaveRun((int) (runAndFlags >>> Integer.SIZE)),
-                (runAndFlags & CAN_WAIT_FLAG) != 0,
                 slots[offset + INDEX],
                 slots[offset + RESERVED_BYTES],
                 slots[offset + START_NANOS]);

@@ -46,7 +46,9 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes, admits and executes operations, for single requests and batch lines alike. Confined to one event loop. */
 public final class OperationExecutor {
     /** Encoded once, because an overloaded node writes it 100,000 times per second. */
-    public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
+    private static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
+
+    private static final Result QUEUE_FULL = EncodedProblem.encodeProblem(Problems.QUEUE_FULL);
 
     /** How long an operation waits in its {@link FanOutQueue}, unless it is a line of a batch that load only slows. */
     private static final long FAN_OUT_TIMEOUT_SECONDS = 10;
@@ -66,6 +68,7 @@ public final class OperationExecutor {
     private final Sharding sharding;
     private final RequestRow requestRow = new RequestRow();
     private final OpenRows openRows = new OpenRows();
+    private final FullQueues fullQueues = new FullQueues();
     private final RowChannel rowChannel;
     private final LoopClock clock;
     private final GatewayMetrics.DurationRecorder durations;
@@ -109,29 +112,24 @@ public final class OperationExecutor {
     }
 
     /**
-     * Starts an operation, whose result reaches {@code source} later, with {@code index} and {@code reservedBytes}. Does not retain {@code fields}.
+     * Starts an operation, whose result reaches {@code source}, possibly during this call, with {@code index} and {@code reservedBytes}. Does not retain {@code fields}.
      *
-     * @param canWait whether load delays the operation instead of refusing it
      * @throws ApiException if the operation is refused, in which case nothing was submitted
      */
     public void executeOperation(
-            OperationSource source,
-            boolean canWait,
-            Operation operation,
-            Fields fields,
-            long index,
-            long reservedBytes) {
+            OperationSource source, Operation operation, Fields fields, long index, long reservedBytes) {
         operation
                 .getAccess()
                 .checkPrincipal(
                         source.getPrincipal(), operation.spec().workClass().isWrite(), gateway.settings());
-        var start = new OperationStart(source, canWait, index, reservedBytes, clock.getNanos());
+        var start = new OperationStart(source, index, reservedBytes, clock.getNanos());
         if (operation.hasType(PutAvailability.class)) {
             source.getQueue().acquireSettingsChange();
         } else if (operation.hasType(GetAlias.class)) {
             source.getQueue().acquireAliasLookup();
         }
-        source.getQueue().acquireOperation(start.startNanos(), canWait);
+        source.getQueue()
+                .acquireOperation(start.startNanos(), source.getRequestSource().canWait());
         try {
             if (operation.route().handler() instanceof RowHandler handler && handler.isRow(fields)) {
                 submitRow(start, handler.parseRow(fields, requestRow));
@@ -154,24 +152,26 @@ public final class OperationExecutor {
     }
 
     /** Like {@link #executeOperation}, for an operation of a participant that has no route. {@code task} ends the call, and does not throw. */
-    public void executeCall(OperationSource source, boolean canWait, long index, Consumer<RouteCall> task) {
-        var start = new OperationStart(source, canWait, index, 0, clock.getNanos());
-        source.getQueue().acquireOperation(start.startNanos(), canWait);
+    public void executeCall(OperationSource source, long index, Consumer<RouteCall> task) {
+        var start = new OperationStart(source, index, 0, clock.getNanos());
+        source.getQueue()
+                .acquireOperation(start.startNanos(), source.getRequestSource().canWait());
         task.accept(new Execution(start));
     }
 
     /** Submits {@code request}, whose body is in {@link #requestRow}. */
     private void submitRow(OperationStart start, RowOperation request) {
         requestRow.setEnvelope(start.source().getPrincipal(), request, request.getShard(sharding));
-        long requestId = openRows.addRow(start, request.reportsDuration());
-        if (!requestRow.isWrite()) {
-            start.source().getQueue().chargeRead();
+        requestRow.setSource(start.source().getRequestSource());
+        if (fullQueues.isFull(requestRow, start.startNanos())) {
+            start.finishOperation(QUEUE_FULL);
+        } else {
+            rowChannel.submitRow(requestRow, openRows.addRow(start, request.reportsDuration()));
         }
-        rowChannel.submitRow(requestRow, requestId);
     }
 
     private RequestSubmitter getSubmitter(OperationStart start) {
-        return start.canWait() ? Objects.requireNonNull(start.source().getRetries()) : backendClient;
+        return Objects.requireNonNullElse(start.source().getSubmitter(), backendClient);
     }
 
     private void recordDuration(OperationStart start, TransferView transfer) {
@@ -206,7 +206,18 @@ public final class OperationExecutor {
 
         @Override
         public void sendResponse(long requestId, MachineRequest request, MachineResponse response) {
-            new Execution(openRows.removeRow(requestId)).resumeCall((RowOperation) request, (Response) response);
+            OperationStart start = openRows.removeRow(requestId);
+            OperationSource source = start.source();
+            if (Problems.QUEUE_FULL.equals(response)
+                    && !source.getRequestSource().canWait()) {
+                fullQueues.recordRefusal(
+                        source.getPrincipal().participantId(),
+                        request.getShard(sharding),
+                        request.getWorkClass(),
+                        source.getRequestSource(),
+                        clock.getNanos());
+            }
+            new Execution(start).resumeCall((RowOperation) request, (Response) response);
         }
     }
 
@@ -217,6 +228,7 @@ public final class OperationExecutor {
                 (output, includeSteps) ->
                         LedgerJson.writeTransfer(output, transfer, refundedAmount, viewer, includeSteps);
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
+            case Response.Problem problem when problem.equals(Problems.QUEUE_FULL) -> QUEUE_FULL;
             case Response.Problem problem -> problem.equals(Backend.OVERLOADED) ? OVERLOADED : ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
             case Response.ExportPage page ->
@@ -299,8 +311,8 @@ public final class OperationExecutor {
         }
 
         /**
-         * Schedules {@code retry} if {@code view} is a refusal for the load of all participants. Shards and workers do not know who has
-         * caused their backlog, so only the heaviest participants get those refusals at once.
+         * Schedules {@code retry} if {@code view} is a refusal for the load of all participants. The limits of an owner or a worker do not
+         * know who has caused the backlog, so only the heaviest participants get those refusals at once.
          */
         private boolean tryRetryRefusal(View view, Runnable retry) {
             if (!(Problems.SHARD_OVERLOADED.equals(view) || Backend.OVERLOADED.equals(view))) {
@@ -346,7 +358,7 @@ public final class OperationExecutor {
                 }
             };
             getFanOuts().reserveRequests(principal.tokenId(), exchange, shardCount, startAction);
-            if (fanOutShardCount == 0 && !(client instanceof RetryingSubmitter)) {
+            if (fanOutShardCount == 0 && !start.source().getRequestSource().canWait()) {
                 Runnable timeoutAction = () -> {
                     getFanOuts().cancelReservation(principal.tokenId(), exchange, startAction);
                     finishOperation(Backend.OVERLOADED);

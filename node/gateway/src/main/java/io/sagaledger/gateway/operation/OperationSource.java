@@ -3,6 +3,7 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestSource;
 import org.jspecify.annotations.Nullable;
 
 /** A single HTTP request or a batch: what all of its operations have in common. Confined to one event loop. */
@@ -13,8 +14,12 @@ public interface OperationSource {
 
     ParticipantQueue getQueue();
 
-    /** Returns what repeats the refused requests of operations that can wait, or null if none can. */
-    default @Nullable RetryingSubmitter getRetries() {
+    default RequestSource getRequestSource() {
+        return RequestSource.SINGLE_REQUEST;
+    }
+
+    /** Returns what submits the requests of a batch, and repeats the refused ones if it can wait, or null for a single request. */
+    default @Nullable RequestSubmitter getSubmitter() {
         return null;
     }
 

@@ -3,30 +3,13 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.replica.machine.WorkClass;
-import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
-/**
- * The work of one participant at one node. The queue is virtual: it holds the cost of what was admitted, and drains at the participant's
- * share of the cluster. Work that finds it too long waits in its connection or is refused. Without a limit it only counts. Thread-safe.
- */
+/** What one participant uses of one node's gateway, and its fixed limits there. Thread-safe. */
 public final class ParticipantQueue {
-    /** The cost of a write without its input bytes, which cost 1 each. Every replica applies and stores it. */
-    public static final int WRITE_COST = 1_024;
-
-    /** An expected verdict is charged for its input beyond this. */
-    private static final int MAX_VERDICT_BYTES = 256;
-
-    private static final int SHARD_READ_COST = WRITE_COST / 4;
-    private static final int RECORD_COST = WRITE_COST / 16;
-
-    /** A write takes about 40 us on all replicas together. */
-    private static final int CPU_NANOS_PER_COST = 40;
-
     /** A participant's replays, its new events, and its unusable batch lines, each take at most this part of one event loop, on which the others' requests wait. */
     private static final double MAX_LOOP_UTILIZATION = 0.3;
 
@@ -38,19 +21,10 @@ public final class ParticipantQueue {
 
     private static final int ENCODING_NANOS_PER_BYTE = 2;
 
-    /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
-    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** How far decisions, which finish admitted work, may run ahead of the share. */
-    private static final long DECISION_BURST_NANOS = 3 * BURST_NANOS;
-
     private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
-    /** Bounds the burst of decisions that a participant can save up by leaving requests unanswered. */
-    private static final int MAX_EXPECTED_VERDICT_COUNT = 100_000;
-
-    /** Further small batches would take the memory that these need to run, and the participant would then finish nothing. */
-    private static final int MAX_STALLED_BATCH_COUNT = 64;
+    /** Exceeds the variation between equal loads. */
+    private static final double HEAVIER_FACTOR = 1.4;
 
     private static final int MAX_EVENT_STREAM_COUNT = 32;
 
@@ -65,35 +39,9 @@ public final class ParticipantQueue {
             ErrorCode.OVERLOADED,
             "the caller exceeds this node's participant_operations_per_s, or its share of max_outstanding_operations");
 
-    /** How work arrives, which decides whether it can wait. */
-    public enum Source {
-        /** A large batch with a declared length, or a replay of events. It is never refused. */
-        FILE,
-        /** A batch of a few lines with a declared length. It waits like a file, but is interactive work. */
-        SMALL_BATCH,
-        /** A batch of unknown length. It waits like a file after {@link #setStreamsWaiting}. */
-        STREAM,
-        SINGLE_REQUEST
-    }
-
-    public enum Outcome {
-        ADMITTED,
-        DELAYED,
-        REFUSED
-    }
-
     private final boolean operator;
-    private final LongAdder usedCost = new LongAdder();
-
-    /** The outcomes under a limit since the last {@link #takeOfferedFactor}. */
-    private final LongAdder admittedCount = new LongAdder();
-
-    private final LongAdder delayedCount = new LongAdder();
-    private final LongAdder refusedCount = new LongAdder();
-
     private final LongAdder resultCount = new LongAdder();
     private final LongAdder refusalCount = new LongAdder();
-    private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong pageCpuNanos = new AtomicLong();
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong feedEventsEndNanos = new AtomicLong(Long.MIN_VALUE);
@@ -102,8 +50,7 @@ public final class ParticipantQueue {
             new RateLimit(SETTINGS_CHANGE_INTERVAL_NANOS, SETTINGS_CHANGE_BURST_COUNT);
     private final RateLimit aliasLookups;
     private final AtomicInteger eventStreamCount = new AtomicInteger();
-    private final AtomicInteger expectedVerdictCount = new AtomicInteger();
-    private final AtomicInteger stalledBatchCount = new AtomicInteger();
+    private final AtomicLong waitingBatchBytes = new AtomicLong();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
     private final long nanosPerOperation;
@@ -111,15 +58,8 @@ public final class ParticipantQueue {
     /** When the admitted operations would have ended at exactly the configured rate (generic cell rate algorithm). */
     private final AtomicLong theoreticalArrivalNanos = new AtomicLong(Long.MIN_VALUE);
 
-    /** 0 without a limit. */
-    private volatile double nanosPerCost;
-
     /** An earlier reading of the clock. What the limits allowed then, they allow now, so most checks need no new one. */
     private volatile long pastNanos;
-
-    private volatile boolean throttled;
-    private volatile boolean streamsWaiting;
-    private volatile boolean belowHeaviest;
 
     ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
         nanosPerOperation = operator ? 0 : NANOS_PER_SECOND / limits.participantOperationsPerSecond();
@@ -131,106 +71,13 @@ public final class ParticipantQueue {
         this.operator = operator;
     }
 
-    /** Decides whether an operation starts now, and charges a write that does. A read is charged by {@link #chargeRead}. */
-    public Outcome admitOperation(WorkClass workClass, int inputBytes, Source source) {
-        if (workClass == WorkClass.DECISION && expectedVerdictCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
-            addCost(Math.max(0, inputBytes - MAX_VERDICT_BYTES));
-            return Outcome.ADMITTED;
-        }
-        Outcome outcome = checkBacklog(workClass, source);
-        if (outcome == Outcome.ADMITTED && workClass.isWrite()) {
-            addCost(WRITE_COST + inputBytes);
-        }
-        return outcome;
+    /** Returns whether another participant has clearly more operations outstanding, and is therefore the likelier cause of a shard's refusals. */
+    boolean isBelowHeaviest() {
+        return HEAVIER_FACTOR * operationCount.get() < node.getMaxOutstandingCount();
     }
 
-    /**
-     * Exempts one decision from the share for each approval request that this node has written to the participant's streams. The payers
-     * have been charged for those payments, which would expire if the payee's share delayed its verdicts.
-     */
-    public void expectVerdicts(int requestCount) {
-        expectedVerdictCount.updateAndGet(count -> Math.min(MAX_EXPECTED_VERDICT_COUNT, count + requestCount));
-    }
-
-    /** Decides like {@link #admitOperation}, but charges nothing. */
-    public Outcome checkBacklog(WorkClass workClass, Source source) {
-        if (nanosPerCost == 0 || isExempt(workClass)) {
-            return Outcome.ADMITTED;
-        }
-        long backlogNanos = drainedAtNanos.get() - node.getNanoTime();
-        if (backlogNanos > 0 && !throttled) {
-            throttled = true;
-        }
-        if (backlogNanos <= getMaxBacklogNanos(workClass, source)) {
-            admittedCount.increment();
-            return Outcome.ADMITTED;
-        }
-        if (canWait(source)) {
-            delayedCount.increment();
-            return Outcome.DELAYED;
-        }
-        refusedCount.increment();
-        return Outcome.REFUSED;
-    }
-
-    /** An operator must reach an overloaded cluster. */
-    private boolean isExempt(WorkClass workClass) {
-        return operator
-                && (workClass == WorkClass.CONTROL_READ
-                        || workClass == WorkClass.CONTROL_WRITE
-                        || workClass == WorkClass.CONTROL_CUT);
-    }
-
-    private long getMaxBacklogNanos(WorkClass workClass, Source source) {
-        if (source == Source.FILE) {
-            return 0;
-        }
-        if (workClass == WorkClass.DECISION || workClass == WorkClass.CONTROL_WRITE) {
-            return DECISION_BURST_NANOS;
-        }
-        if (source == Source.SMALL_BATCH) {
-            // Below the limit of single requests, so that many small batches cause no refusal.
-            return BURST_NANOS / 2;
-        }
-        return source == Source.SINGLE_REQUEST && streamsWaiting ? DECISION_BURST_NANOS : BURST_NANOS;
-    }
-
-    /** Sets whether load slows the participant's streams, instead of causing a 429. */
-    public void setStreamsWaiting(boolean waiting) {
-        streamsWaiting = waiting;
-    }
-
-    /** Returns whether load delays work from {@code source}, which includes repeating what a shard has refused. */
-    public boolean canWait(Source source) {
-        return source == Source.FILE || source == Source.SMALL_BATCH || (source == Source.STREAM && streamsWaiting);
-    }
-
-    /** Sets whether another participant demands clearly more of the cluster, and is therefore the likelier cause of a shard's refusals. */
-    public void setBelowHeaviest(boolean below) {
-        belowHeaviest = below;
-    }
-
-    public boolean isBelowHeaviest() {
-        return belowHeaviest;
-    }
-
-    public boolean isLimited() {
-        return nanosPerCost != 0;
-    }
-
-    /** Charges the legs of a transfer group, each of which sends about twice the messages of a transfer. */
-    void chargeLegs(int legCount) {
-        addCost(2L * WRITE_COST * legCount);
-    }
-
-    /** Charges one read of one shard. */
-    void chargeRead() {
-        addCost(SHARD_READ_COST);
-    }
-
-    /** Charges the records that a shard has read, and the measured CPU time of encoding them. */
-    void chargePage(int recordCount, long cpuNanos) {
-        addCost((long) RECORD_COST * recordCount + cpuNanos / CPU_NANOS_PER_COST);
+    /** Records the CPU time of reading and encoding a page. */
+    void recordPageTime(long cpuNanos) {
         // Each page has the weight of its time, so that small ones do not hide large ones.
         pageCpuNanos.updateAndGet(
                 meanNanos -> meanNanos + (cpuNanos - meanNanos) * cpuNanos / (4 * (meanNanos + cpuNanos) + 1));
@@ -242,13 +89,11 @@ public final class ParticipantQueue {
     }
 
     /** Charges the encoding of events that the node has read for all streams, unless the participant's streams have used up their time. */
-    public boolean tryChargeFeedEvents(int eventCount, long byteCount) {
+    public boolean tryChargeFeedEvents(long byteCount) {
         if (feedEventsEndNanos.get() > node.getNanoTime() + FEED_EVENT_BURST_NANOS) {
             return false;
         }
-        long cpuNanos = ENCODING_NANOS_PER_BYTE * byteCount;
-        reserveLoopTime(feedEventsEndNanos, cpuNanos);
-        addCost((long) RECORD_COST * eventCount + cpuNanos / CPU_NANOS_PER_COST);
+        reserveLoopTime(feedEventsEndNanos, ENCODING_NANOS_PER_BYTE * byteCount);
         return true;
     }
 
@@ -265,48 +110,6 @@ public final class ParticipantQueue {
         return reservedUntilNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + intervalNanos)
                 - intervalNanos
                 - nowNanos;
-    }
-
-    private void addCost(long cost) {
-        usedCost.add(cost);
-        double currentNanosPerCost = nanosPerCost;
-        if (currentNanosPerCost != 0) {
-            long earliestNanos = node.getNanoTime() - BURST_NANOS;
-            long durationNanos = (long) (cost * currentNanosPerCost);
-            drainedAtNanos.updateAndGet(previousNanos -> Math.max(previousNanos, earliestNanos) + durationNanos);
-        }
-    }
-
-    /** {@code costPerSecond} is positive, and infinite for no limit. */
-    public void setRate(double costPerSecond) {
-        if (!isLimited()) {
-            drainedAtNanos.set(node.getNanoTime());
-        }
-        nanosPerCost = NANOS_PER_SECOND / costPerSecond;
-    }
-
-    /** Returns the cost charged since the previous call. */
-    public long takeUsedCost() {
-        return usedCost.sumThenReset();
-    }
-
-    /**
-     * Returns the operations offered per admitted one since the previous call. It is empty without refusals, and if work was delayed,
-     * because the amount that waits in a connection is unknown.
-     */
-    public OptionalDouble takeOfferedFactor() {
-        long admitted = admittedCount.sumThenReset();
-        long refused = refusedCount.sumThenReset();
-        return delayedCount.sumThenReset() > 0 || admitted == 0 || refused == 0
-                ? OptionalDouble.empty()
-                : OptionalDouble.of(1 + (double) refused / admitted);
-    }
-
-    /** Returns whether work has exceeded the share since the previous call. */
-    public boolean takeThrottled() {
-        boolean wasThrottled = throttled;
-        throttled = false;
-        return wasThrottled;
     }
 
     /** Returns whether the node's configured limits allow another operation. A participant may have as many outstanding as remain free. */
@@ -374,19 +177,13 @@ public final class ParticipantQueue {
         return operationCount.get();
     }
 
-    /** Counts the small batches that have waited long for the participant's share or memory. */
-    public void addStalledBatches(int delta) {
-        stalledBatchCount.addAndGet(delta);
+    /** Counts the memory of batches that wait for more of it. */
+    public void addWaitingBatchBytes(long delta) {
+        waitingBatchBytes.addAndGet(delta);
     }
 
-    /** Throws a 429 if too many small batches are stalled. */
-    public void checkSmallBatchAllowed() {
-        if (stalledBatchCount.get() >= MAX_STALLED_BATCH_COUNT) {
-            throw ApiException.of(
-                    ErrorCode.OVERLOADED,
-                    "%d small batches of the caller already wait at this node; the request had no effect"
-                            .formatted(MAX_STALLED_BATCH_COUNT));
-        }
+    public long getWaitingBatchBytes() {
+        return waitingBatchBytes.get();
     }
 
     /** Admits an event stream, or throws a 429. */

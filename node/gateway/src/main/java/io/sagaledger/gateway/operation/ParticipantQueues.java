@@ -10,10 +10,14 @@ import java.util.function.LongSupplier;
 
 /** The {@link ParticipantQueue} of each participant that has used this node. Thread-safe. */
 public final class ParticipantQueues {
+    private static final long RANKING_INTERVAL_NANOS = 50_000_000;
+
     private final GatewayLimits limits;
     private final LongSupplier nanoClock;
     private final AtomicInteger outstandingCount = new AtomicInteger();
     private final Map<Integer, ParticipantQueue> queuesByParticipantId = new ConcurrentHashMap<>();
+    private volatile long nextRankingNanos = Long.MIN_VALUE;
+    private volatile int maxOutstandingCount;
 
     public ParticipantQueues(GatewayLimits limits, LongSupplier nanoClock) {
         this.limits = limits;
@@ -40,6 +44,19 @@ public final class ParticipantQueues {
 
     public int getOutstandingCount() {
         return outstandingCount.get();
+    }
+
+    /** Returns the most operations that one participant has recently had outstanding. */
+    int getMaxOutstandingCount() {
+        long nowNanos = getNanoTime();
+        if (nowNanos >= nextRankingNanos) {
+            nextRankingNanos = nowNanos + RANKING_INTERVAL_NANOS;
+            maxOutstandingCount = queuesByParticipantId.values().stream()
+                    .mapToInt(ParticipantQueue::getOutstandingCount)
+                    .max()
+                    .orElse(0);
+        }
+        return maxOutstandingCount;
     }
 
     int getFreeOperationCount() {

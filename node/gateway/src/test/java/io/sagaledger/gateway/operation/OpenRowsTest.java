@@ -25,11 +25,7 @@ class OpenRowsTest {
             for (int step = 0; step < 30_000; step++) {
                 if (expected.size() < targetCount) {
                     var start = new OperationStart(
-                            sources.get(step / 7 % sources.size()),
-                            random.nextBoolean(),
-                            step,
-                            step + 1,
-                            random.nextLong());
+                            sources.get(step / 7 % sources.size()), step, step + 1, random.nextLong());
                     expected.add(new OpenRow(rows.addRow(start, step % 3 == 0), start, step % 3 == 0));
                 } else if (!expected.isEmpty()) {
                     Collections.swap(expected, random.nextInt(expected.size()), expected.size() - 1);

@@ -1,6 +1,5 @@
 package io.sagaledger.server.adapter;
 
-import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.approval.NodeRelay;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
@@ -24,7 +23,6 @@ public final class FrameDispatcher implements FrameReceiver {
     private final HopTimer hops;
     private final NodeThreads threads;
     private final NodeStorage storage;
-    private final AdmissionController admission;
     private final ControlDispatcher control;
     private final NodeRelay relay;
     /** Client requests share the actors' queues, but take none of the frames' memory. */
@@ -39,7 +37,6 @@ public final class FrameDispatcher implements FrameReceiver {
             HopTimer hops,
             NodeThreads threads,
             NodeStorage storage,
-            AdmissionController admission,
             ControlDispatcher control,
             NodeRelay relay) {
         this.relay = relay;
@@ -49,7 +46,6 @@ public final class FrameDispatcher implements FrameReceiver {
         this.hops = hops;
         this.threads = threads;
         this.storage = storage;
-        this.admission = admission;
     }
 
     @Override
@@ -67,7 +63,6 @@ public final class FrameDispatcher implements FrameReceiver {
                     queueFrame(threads.workers.get(worker), payload, host -> host.onFrame(sourceNode, payload));
                 }
             }
-            case LOAD_REPORT -> admission.recordReport(sourceNode, payload, System.nanoTime());
             case CONTROL -> control.onFrame(sourceNode, payload);
             case PLACEMENT -> queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));
             case RECOVERY ->

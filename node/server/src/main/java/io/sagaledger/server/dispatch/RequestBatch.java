@@ -61,7 +61,11 @@ final class RequestBatch {
     private void submitWrappedRequest(ShardHost host, RequestRow row, long requestId) {
         var request = (Request) row.decodeRequest(RequestFormat.INSTANCE);
         PaymentRequests.submitRequest(
-                host, row.getPrincipal(), request, response -> destination.sendResponse(requestId, request, response));
+                host,
+                row.getPrincipal(),
+                request,
+                row.getSource(),
+                response -> destination.sendResponse(requestId, request, response));
     }
 
     /** Answers all requests of a batch that no worker has received. */

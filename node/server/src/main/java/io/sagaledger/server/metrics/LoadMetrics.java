@@ -4,9 +4,10 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.AdmissionStatus;
 import io.sagaledger.replica.NodeCapacity;
-import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.usage.ParticipantMetrics;
+import java.util.Collection;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -33,15 +34,20 @@ public final class LoadMetrics {
                 () -> intervalNanos.getAsLong() / 1e9);
     }
 
-    public static void registerAdmission(MetricRegistry registry, AdmissionController admission) {
+    /** {@code statuses} is a live view with one element per worker. */
+    public static void registerAdmission(MetricRegistry registry, Collection<AdmissionStatus> statuses) {
         registry.addGauge(
                 "admission_delay_seconds",
-                "How much queueing adds to a commit, without the slowest site",
-                () -> admission.getClusterDelayNanos() / 1e9);
+                "How much queueing adds to a commit at this node's slowest worker",
+                () -> statuses.stream()
+                                .mapToLong(AdmissionStatus::delayNanos)
+                                .max()
+                                .orElse(0)
+                        / 1e9);
         registry.addGauge(
-                "admission_share_writes_per_second",
-                "Most that one participant may use of the cluster; infinite without a limit",
-                admission::getShareWritesPerSecond);
+                "admission_waiting_requests",
+                "Requests that wait for admission at this node",
+                () -> statuses.stream().mapToInt(AdmissionStatus::waitingCount).sum());
     }
 
     public static void registerParticipants(

@@ -22,12 +22,6 @@ final class CycleInterval {
     /** Wakeups alone make a thread wait for a core for up to this part of the time. Above it, the interval grows in proportion. */
     private static final double MIN_SCARCE_WAIT = 0.1;
 
-    /** Up to this interval, admission counts the wait for cycles as a part of the commit delay. */
-    private static final long LONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
-    /** A write waits for the cycles of its origin, its owner and a follower, and for a sync. */
-    private static final int INTERVALS_PER_COMMIT = 4;
-
     private static final int CYCLES_PER_ENTRY = 2;
 
     /** Beyond this, fewer entries save no more CPU time than longer cycles with the same latency (journal/cycle-costs.md). */
@@ -41,14 +35,12 @@ final class CycleInterval {
      *
      * @param cpuNanosPerCycle of all threads together
      * @param waitFraction the longest time that one thread was runnable without a core, as a part of the period
-     * @param runFraction the CPU time of the busiest thread, likewise
      */
-    record Sample(double cpuNanosPerCycle, double waitFraction, double runFraction) {}
+    record Sample(double cpuNanosPerCycle, double waitFraction) {}
 
     private final long minimumNanos;
     private double cpuNanosPerCycle;
     private double waitFraction;
-    private volatile double utilization;
     private volatile long intervalNanos;
 
     CycleInterval(long minimumNanos) {
@@ -60,20 +52,9 @@ final class CycleInterval {
     void recordSample(Sample sample) {
         cpuNanosPerCycle += (sample.cpuNanosPerCycle() - cpuNanosPerCycle) * SAMPLE_GAIN;
         waitFraction += (Math.min(1, sample.waitFraction()) - waitFraction) * SAMPLE_GAIN;
-        utilization = Math.min(1, (getUtilization() + sample.waitFraction() + sample.runFraction()) / 2);
         double scarcity = Math.clamp((waitFraction - MIN_SCARCE_WAIT) / (1 - MIN_SCARCE_WAIT), 0, 1);
         double budgetNanos = Math.min((double) BUDGET_INTERVAL_NANOS, cpuNanosPerCycle / NEGLIGIBLE_CORES);
         intervalNanos = Math.max(minimumNanos, Math.round(budgetNanos + (MAX_INTERVAL_NANOS - budgetNanos) * scarcity));
-    }
-
-    /** Returns the recent fraction of time in which the busiest thread had a core or waited for one. */
-    double getUtilization() {
-        return utilization;
-    }
-
-    /** Returns how much a long interval adds to a commit. Refusing work would hardly reduce it, so it is no sign of overload. */
-    long getBatchingDelayNanos() {
-        return INTERVALS_PER_COMMIT * Math.max(0, intervalNanos - LONG_INTERVAL_NANOS);
     }
 
     /** Returns the least time between two entries of a shard. A transfer waits for two entries, but for fourteen cycles. */

@@ -86,8 +86,7 @@ final class CycleScheduler<C> {
         double cycleCount = Math.max(1, unsampledCycleCount.getAndSet(0));
         return new CycleInterval.Sample(
                 times.stream().mapToLong(ThreadUsage.Times::runNanos).sum() / cycleCount,
-                times.stream().mapToLong(ThreadUsage.Times::waitNanos).max().orElse(0) / elapsedNanos,
-                times.stream().mapToLong(ThreadUsage.Times::runNanos).max().orElse(0) / elapsedNanos);
+                times.stream().mapToLong(ThreadUsage.Times::waitNanos).max().orElse(0) / elapsedNanos);
     }
 
     private void runIteration(boolean allowsInline) {

@@ -93,14 +93,6 @@ public final class NodeThreads {
         return cycleInterval.getEntryIntervalNanos();
     }
 
-    public long getBatchingDelayNanos() {
-        return cycleInterval.getBatchingDelayNanos();
-    }
-
-    public double getUtilization() {
-        return cycleInterval.getUtilization();
-    }
-
     /** Repeats {@code task}, which must not block, on the timer thread. */
     public void scheduleTask(Duration interval, Runnable task) {
         repeatTask(timer, interval, task);

@@ -1,16 +1,15 @@
 package io.sagaledger.server.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CycleIntervalTest {
     private static final long MILLISECOND = 1_000_000;
-    private static final CycleInterval.Sample IDLE = new CycleInterval.Sample(0.1 * MILLISECOND, 0.01, 0.02);
-    private static final CycleInterval.Sample BUSY = new CycleInterval.Sample(6.0 * MILLISECOND, 0.05, 0.9);
-    private static final CycleInterval.Sample SCARCE = new CycleInterval.Sample(2.0 * MILLISECOND, 1, 0.1);
+    private static final CycleInterval.Sample IDLE = new CycleInterval.Sample(0.1 * MILLISECOND, 0.01);
+    private static final CycleInterval.Sample BUSY = new CycleInterval.Sample(6.0 * MILLISECOND, 0.05);
+    private static final CycleInterval.Sample SCARCE = new CycleInterval.Sample(2.0 * MILLISECOND, 1);
 
     private final CycleInterval interval = new CycleInterval(MILLISECOND);
 
@@ -18,7 +17,6 @@ class CycleIntervalTest {
     void spendsLatencyBudgetOnlyWhileCyclesAreCostly() {
         recordSamples(interval, BUSY);
         assertThat(interval.getNanos()).isEqualTo(CycleInterval.BUDGET_INTERVAL_NANOS);
-        assertThat(interval.getUtilization()).isCloseTo(0.95, within(0.001));
 
         recordSamples(interval, IDLE);
         assertThat(interval.getNanos()).isEqualTo(MILLISECOND);
@@ -28,17 +26,15 @@ class CycleIntervalTest {
     void exceedsBudgetOnlyWhileCoresAreScarce() {
         recordSamples(interval, SCARCE);
         assertThat(interval.getNanos()).isEqualTo(20 * MILLISECOND);
-        assertThat(interval.getBatchingDelayNanos()).isEqualTo(48 * MILLISECOND);
 
         recordSamples(interval, IDLE);
         assertThat(interval.getNanos()).isEqualTo(MILLISECOND);
-        assertThat(interval.getBatchingDelayNanos()).isZero();
     }
 
     @Test
     void keepsIntervalShortWhileWaitsAreModerate() {
         recordSamples(interval, SCARCE);
-        recordSamples(interval, new CycleInterval.Sample(2.0 * MILLISECOND, 0.25, 0.3));
+        recordSamples(interval, new CycleInterval.Sample(2.0 * MILLISECOND, 0.25));
 
         assertThat(interval.getNanos()).isBetween(5 * MILLISECOND, 10 * MILLISECOND);
     }

@@ -13,6 +13,7 @@ import io.sagaledger.model.operation.group.AwaitGroupMovements;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ public final class PaymentRequests {
     /** Runs on the thread of {@code host}, and calls {@code callback} exactly once. */
     public static void submitRequest(
             ShardHost host, Principal principal, Request request, Consumer<Response> callback) {
+        submitRequest(host, principal, request, RequestSource.SINGLE_REQUEST, callback);
+    }
+
+    public static void submitRequest(
+            ShardHost host, Principal principal, Request request, RequestSource source, Consumer<Response> callback) {
         if (request instanceof GetStatus) {
             host.collectSiteStatuses(statuses -> callback.accept(new Response.SiteStatus(statuses)));
         } else if (request.getSpec().authorization() == Authorization.OPERATOR && !principal.isOperator()) {
@@ -39,7 +45,7 @@ public final class PaymentRequests {
             host.submitRequest(
                     principal, request, response -> awaitGroupMovements(host, (Response) response, callback));
         } else {
-            host.submitRequest(principal, request, response -> callback.accept((Response) response));
+            host.submitRequest(principal, request, source, response -> callback.accept((Response) response));
         }
     }
 

@@ -265,7 +265,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     }
 
     @Override
-    public void onWriteApplied(long requestId, MachineRequest write, ApplyResult answer) {}
+    public void onWriteApplied(long requestId, Principal principal, MachineRequest write, ApplyResult answer) {}
 
     @Override
     public void onRetryApplied(long requestId) {}
