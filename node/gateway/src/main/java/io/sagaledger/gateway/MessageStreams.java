@@ -22,8 +22,8 @@ public interface MessageStreams {
         /** Precedes all lines. {@code streamId} is positive, and names this node. */
         void onOpened(long streamId);
 
-        /** Passes whole NDJSON lines, whose {@code sequence} counts from 1 without gaps. The listener keeps {@code lines}. {@code requestCount} of them need a verdict. */
-        void onLines(byte[] lines, int requestCount);
+        /** Passes whole NDJSON lines, whose {@code sequence} counts from 1 without gaps. The listener keeps {@code lines}. */
+        void onLines(byte[] lines);
 
         /** The last call, and the only one for a refused stream. */
         void onClosed(CloseReason reason);

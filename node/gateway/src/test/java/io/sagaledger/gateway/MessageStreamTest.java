@@ -41,7 +41,7 @@ class MessageStreamTest extends GatewayTestBase {
             throws Exception {
         DuplexClient bank = openMessages(http2);
         FakeStream stream = node.streams.take();
-        stream.listener().onLines(MESSAGE.getBytes(UTF_8), 0);
+        stream.listener().onLines(MESSAGE.getBytes(UTF_8));
         stream.listener().onClosed(reason);
 
         assertThat(stream.participantId()).isEqualTo(2);
@@ -92,7 +92,7 @@ class MessageStreamTest extends GatewayTestBase {
 
         backend.localSettings = FakeBackend.createSettings(2, Map.of());
         if (!idle) {
-            stream.listener().onLines(MESSAGE.getBytes(UTF_8), 0);
+            stream.listener().onLines(MESSAGE.getBytes(UTF_8));
         }
 
         assertThat(bank.readLine().at("/error/status").asInt()).isEqualTo(401);
@@ -107,7 +107,7 @@ class MessageStreamTest extends GatewayTestBase {
         bank.stopReading();
 
         // This exceeds the buffers of both sockets.
-        stream.listener().onLines(MESSAGE.repeat(100_000).getBytes(UTF_8), 0);
+        stream.listener().onLines(MESSAGE.repeat(100_000).getBytes(UTF_8));
         assertThat(stream.writabilities().take()).isFalse();
         bank.cancelRequest();
 
@@ -119,7 +119,7 @@ class MessageStreamTest extends GatewayTestBase {
         openMessages(true);
         FakeStream stream = node.streams.take();
 
-        stream.listener().onLines(MESSAGE.repeat(10_000).getBytes(UTF_8), 0);
+        stream.listener().onLines(MESSAGE.repeat(10_000).getBytes(UTF_8));
 
         assertThat(stream.writabilities().take()).isFalse();
         assertThat(stream.writabilities().take()).isTrue();

@@ -73,13 +73,9 @@ final class PullStream {
     void writeLines() {
         byte[] lines = unwrittenLines.toByteArray();
         writtenSequence = lastSequence;
-        int requestCount = 0;
-        for (Entry entry : unwrittenEntries) {
-            requestCount += entry.batch().requests.size();
-            recentEntries.add(entry);
-        }
+        recentEntries.addAll(unwrittenEntries);
         clearUnwrittenLines();
-        listener.onLines(lines, requestCount);
+        listener.onLines(lines);
     }
 
     /** Takes back the sequences of the unwritten lines, so that the stream has no gap. */

@@ -13,8 +13,8 @@ public interface StreamListener {
 
     void onOpened(long streamId);
 
-    /** Passes whole lines, whose {@code sequence} counts from 1 without gaps. {@code requestCount} of them need a verdict. */
-    void onLines(byte[] lines, int requestCount);
+    /** Passes whole lines, whose {@code sequence} counts from 1 without gaps. */
+    void onLines(byte[] lines);
 
     /** The last call, unless the client closes the stream. */
     void onClosed(CloseReason reason);

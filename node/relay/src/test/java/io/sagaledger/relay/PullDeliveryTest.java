@@ -23,7 +23,6 @@ class PullDeliveryTest {
 
     private static final class Stream implements StreamListener {
         final List<String> lines = new ArrayList<>();
-        final List<Integer> requestCountsByWrite = new ArrayList<>();
         long id;
         CloseReason reason;
 
@@ -33,9 +32,8 @@ class PullDeliveryTest {
         }
 
         @Override
-        public void onLines(byte[] text, int requestCount) {
+        public void onLines(byte[] text) {
             new String(text, StandardCharsets.US_ASCII).lines().forEach(lines::add);
-            requestCountsByWrite.add(requestCount);
         }
 
         @Override
@@ -81,7 +79,6 @@ class PullDeliveryTest {
         cluster.runFor(100);
 
         assertThat(stream.lines).hasSize(3);
-        assertThat(stream.requestCountsByWrite).containsExactly(1, 0);
     }
 
     @Test

@@ -153,7 +153,7 @@ final class NodeReplicas {
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
         Runnable recordCycle = context.watchdog.addThread("consensus");
-        threads.consensus.start(consensus, (state, _) -> {
+        threads.consensus.start(consensus, state -> {
             recordCycle.run();
             context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushFrames();
@@ -258,7 +258,7 @@ final class NodeReplicas {
                                     resources.scratchSpace,
                                     resources.pageCopier),
                             new WorkerEnvironment(index, outputs)),
-                    (host, _) -> {
+                    host -> {
                         recordCycle.run();
                         threads.storageReads.flushTasks();
                         host.setBatchingIntervalNanos(threads.getEntryIntervalNanos());

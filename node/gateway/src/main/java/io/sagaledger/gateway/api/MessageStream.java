@@ -89,7 +89,7 @@ final class MessageStream implements ExchangeListener, MessageStreams.Listener {
     }
 
     @Override
-    public void onLines(byte[] lines, int requestCount) {
+    public void onLines(byte[] lines) {
         runOnEventLoop(() -> {
             idleTickCount = 0;
             exchange.sendContent(Unpooled.wrappedBuffer(lines));

@@ -85,7 +85,7 @@ public final class NodeRelay implements RelayEnvironment {
     public void startRelay(FrameReceiver receiver, BooleanSupplier isNodeHealthy, Runnable recordCycle) {
         localReceiver = receiver;
         isHealthy = isNodeHealthy;
-        threads.relay.start(relay, (_, _) -> {
+        threads.relay.start(relay, _ -> {
             recordCycle.run();
             return relay.flushOutput();
         });

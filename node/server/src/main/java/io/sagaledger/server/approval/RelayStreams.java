@@ -56,8 +56,8 @@ record RelayStreams(Actor<Relay> actor) implements MessageStreams {
         }
 
         @Override
-        public void onLines(byte[] lines, int requestCount) {
-            listener.onLines(lines, requestCount);
+        public void onLines(byte[] lines) {
+            listener.onLines(lines);
         }
 
         @Override

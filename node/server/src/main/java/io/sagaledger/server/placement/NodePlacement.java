@@ -45,7 +45,7 @@ public final class NodePlacement implements PlacementEnvironment {
     }
 
     public void startThread(PlacementAgent agent) {
-        threads.placement.start(agent, (_, _) -> {
+        threads.placement.start(agent, _ -> {
             if (System.nanoTime() >= nextTickNanos) {
                 nextTickNanos = System.nanoTime() + PlacementAgent.TICK_INTERVAL.toNanos();
                 agent.onTick();

@@ -18,17 +18,13 @@ public final class Actor<T> implements Mailbox<T> {
     /** Emits a component's output. */
     @FunctionalInterface
     public interface Flusher<T> {
-        /**
-         * Returns the monotonic time at which the next cycle is due even without input.
-         *
-         * @param queueDelayNanos how long the oldest task that is still queued has waited; 0 if there is none
-         */
-        long flushOutput(T state, long queueDelayNanos);
+        /** Returns the monotonic time at which the next cycle is due even without input. */
+        long flushOutput(T state);
     }
 
     private record Component<T>(T state, Flusher<T> flusher) {}
 
-    private record Task<T>(Consumer<T> action, int sizeBytes, long postedNanos) {}
+    private record Task<T>(Consumer<T> action, int sizeBytes) {}
 
     /** Limits how long a backlog postpones timers and output. */
     static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -88,14 +84,14 @@ public final class Actor<T> implements Mailbox<T> {
     /** Queues a task that must not be lost. Its producer is a component of this node with its own flow control. */
     @Override
     public void postTask(Consumer<T> task) {
-        queue.add(new Task<>(task, 0, System.nanoTime()));
+        queue.add(new Task<>(task, 0));
         wakeThread();
     }
 
     /** Queues a peer's frame, whose caller limits the queued bytes. */
     public void postFrame(Consumer<T> task, int sizeBytes) {
         queuedBytes.addAndGet(sizeBytes);
-        queue.add(new Task<>(task, sizeBytes, System.nanoTime()));
+        queue.add(new Task<>(task, sizeBytes));
         wakeThread();
     }
 
@@ -110,7 +106,7 @@ public final class Actor<T> implements Mailbox<T> {
             requestWaitRecorder.accept(System.nanoTime() - postedNanos);
             task.accept(state);
         };
-        return queue.add(new Task<>(timedTask, sizeBytes, postedNanos));
+        return queue.add(new Task<>(timedTask, sizeBytes));
     }
 
     /** Returns when the current cycle started. Only its tasks and its flusher may call this. */
@@ -144,11 +140,10 @@ public final class Actor<T> implements Mailbox<T> {
                 return false;
             }
             cycleStartNanos = System.nanoTime();
-            long queueDelayNanos = runTasks(current.state(), cycleStartNanos + MAX_BURST_NANOS);
-            backlogged = queueDelayNanos > 0;
+            backlogged = runTasks(current.state(), cycleStartNanos + MAX_BURST_NANOS);
             afterTasks.accept(current.state());
             if (flushes) {
-                deadlineNanos = current.flusher().flushOutput(current.state(), queueDelayNanos);
+                deadlineNanos = current.flusher().flushOutput(current.state());
             }
             return true;
         } catch (RuntimeException | Error error) {
@@ -165,17 +160,16 @@ public final class Actor<T> implements Mailbox<T> {
         return backlogged && isStarted();
     }
 
-    /** Returns how long the oldest remaining task has waited, or 0 if the queue was drained. */
-    private long runTasks(T state, long endNanos) {
+    /** Returns whether tasks remain. */
+    private boolean runTasks(T state, long endNanos) {
         long consumedBytes = 0;
-        long queueDelayNanos = 0;
+        boolean tasksRemain = false;
         long checkedBytes = 0;
         for (Task<T> task = queue.peek(); task != null; task = queue.peek()) {
             if (task.sizeBytes() == 0 || consumedBytes - checkedBytes >= BYTES_PER_CLOCK_READ) {
                 checkedBytes = consumedBytes;
-                long nowNanos = System.nanoTime();
-                if (nowNanos >= endNanos) {
-                    queueDelayNanos = nowNanos - task.postedNanos();
+                if (System.nanoTime() >= endNanos) {
+                    tasksRemain = true;
                     break;
                 }
             }
@@ -183,7 +177,7 @@ public final class Actor<T> implements Mailbox<T> {
             consumedBytes += task.sizeBytes();
         }
         queuedBytes.addAndGet(-consumedBytes);
-        return queueDelayNanos;
+        return tasksRemain;
     }
 
     /** Returns when the next cycle is due, which is in the past if a task can run. */

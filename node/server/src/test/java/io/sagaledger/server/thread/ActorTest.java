@@ -15,7 +15,7 @@ class ActorTest {
         Actor<int[]> actor = new Actor<>();
         var thread = new ActorThread(actor, Thread::new);
         thread.startThread();
-        actor.start(new int[1], (_, _) -> Long.MAX_VALUE);
+        actor.start(new int[1], _ -> Long.MAX_VALUE);
 
         IntStream.range(0, 5_000)
                 .parallel()
@@ -34,7 +34,7 @@ class ActorTest {
         assertThat(actor.offerTask(log -> log.add("first"), 10, 10)).isTrue();
         assertThat(actor.offerTask(log -> log.add("refused"), 10, 10)).isFalse();
         actor.postTask(log -> log.add("internal"));
-        actor.start(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
+        actor.start(new ArrayList<>(), _ -> Long.MAX_VALUE);
 
         assertThat(actor.postQuery(List::copyOf).join()).containsExactly("first", "internal");
         thread.stopThread();

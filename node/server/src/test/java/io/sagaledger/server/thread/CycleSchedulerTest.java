@@ -153,7 +153,7 @@ class CycleSchedulerTest {
     }
 
     private void startThreads() {
-        actors.forEach(actor -> actor.start(new int[1], (_, _) -> Long.MAX_VALUE));
+        actors.forEach(actor -> actor.start(new int[1], _ -> Long.MAX_VALUE));
         scheduler.startThreads();
     }
 

@@ -40,8 +40,8 @@ class CycleWriteTest {
 
     @Test
     void writesFramesOfConsensusAndAllWorkersTogether() throws Exception {
-        consensus.start(new int[0], (_, _) -> Long.MAX_VALUE);
-        workers.forEach(worker -> worker.start(new int[0], (_, _) -> Long.MAX_VALUE));
+        consensus.start(new int[0], _ -> Long.MAX_VALUE);
+        workers.forEach(worker -> worker.start(new int[0], _ -> Long.MAX_VALUE));
         scheduler.startThreads();
         try (var sender = new PeerTransport(createConfig(1), scheduler.getEventLoop());
                 var receiver = new PeerTransport(createConfig(PEER), EventLoops.createGroup("peer-io", 1));

@@ -47,7 +47,7 @@ final class SimulatedStream implements StreamListener {
     }
 
     @Override
-    public void onLines(byte[] lines, int requestCount) {
+    public void onLines(byte[] lines) {
         if (!isStalled && !endpoint.isReachableFrom(node)) {
             stallAndClose(0);
         } else if (!isStalled && endpoint.drawFailure()) {
