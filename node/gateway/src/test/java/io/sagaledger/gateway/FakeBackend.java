@@ -242,7 +242,7 @@ class FakeBackend implements Backend {
                 new Response.Accounts(
                         Arrays.stream(ids).mapToObj(FakeBackend::createAccount).toList());
             case ListAccounts list -> new Response.AccountPage(List.of(createAccount(list.shard() + 1)), 0);
-            case GetUsage _ -> new Response.Usage(new ParticipantRows(Map.of(1, "bank"), new long[] {1, 2, 3}));
+            case GetUsage _ -> new Response.Usage(new ParticipantRows(Map.of(1, "bank"), new long[] {1, 2, 3, 4}));
             case GetPositions _ -> new Response.Positions(TIME_MILLIS, new ParticipantRows(Map.of(), new long[0]));
             case GetAudit _ -> new Response.Audit(Map.of("EUR", new Response.Audit.Totals(100, 90, 10)), 1);
             case GetStatus _ -> new Response.SiteStatus(List.of(createShardStatus(1, -1), createShardStatus(0, 2)));
