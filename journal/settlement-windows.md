@@ -80,3 +80,13 @@ Wrong guesses:
 - That a transfer is always read from its row. The receipt of a loss's booking rebuilds its response, and lacked the window until `LossTest` compared the two.
 - That a requested forced recovery happens. In one seed the absent nodes returned first, and the check wrongly expected a mark. It now requires marks exactly if a recovery ran.
 - That the order of a hash set is the same for equal contents. HPPC varies it by instance, so a participant's position rows made two runs of one seed differ. They are sorted now.
+
+## Lost ids
+
+A restore, or a forced recovery from sites that missed several closes, leaves no replica that knows the lost ids. They were used again without a mark.
+
+| Option | Result |
+|---|---|
+| Skip every id that a limited rate of closes could have used, as transfer sequences do | Not built. The control shard's last entry can be days old without any loss, so one close per second would skip 86,400 ids a day, and each must be readable. |
+| Answer a close only once all five sites have it | Not built. One absent site would stop settlement. |
+| **Let the first close name the highest id that the operator has seen** | Chosen. A job that simply continues with its next id gets it too, where it got 404. An operator who closes the open window first still reuses ids. |

@@ -6,6 +6,7 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
@@ -41,7 +42,9 @@ import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -357,6 +360,41 @@ class RecallTest {
         assertThat(notices).map(machine::isPending).containsExactly(false, true, true, true);
         Settings.Participant bank = machine.getSettings().getParticipant("bank");
         assertThat(notices.getLast().findEndpointRole(bank)).isEqualTo(ApprovalRole.PAYER);
+    }
+
+    @Test
+    void boundsUndeliveredNoticesByRefusingOnlyFurtherRecallsOfThatBank() {
+        // Thousands of sagas would share the few hashes of the default cluster.
+        var large = new TestCluster(3, KeyHasher.createSeeded(1));
+        var banks = new RecallFixture(large, PAYEE);
+        large.changeSettings(new PutParticipant("shop", Patch.of("http://shop"), "secret"));
+        long otherPayee = TestCluster.findAccountId(1, PAYEE + 1);
+        large.createParticipant("other", null);
+        large.createAccount(otherPayee, "other", 0);
+        var attributes = TransferAttributes.ofRefund(Metadata.of(Map.of("a", "b".repeat(2_000))), "DUPL");
+        BiFunction<Long, Integer, CreateRecall> factory = (payee, index) -> new CreateRecall(
+                payee,
+                "key",
+                PAYER,
+                banks.bank.participantId(),
+                new TransferId(0, 1_000 + index, 0),
+                1,
+                large.getTimeMillis(),
+                Response.RefundTotal.UNREAD,
+                1,
+                null,
+                attributes);
+        large.applyEntry(
+                1,
+                replica -> IntStream.range(0, 4_000)
+                        .forEach(index -> replica.machine.applyWrite(banks.bank, factory.apply(PAYEE, index), false)));
+
+        assertProblem(banks.requestRecall("excess"), ErrorCode.OVERLOADED);
+        assertThat(large.awaitResponse(banks.bank, factory.apply(otherPayee, -1)))
+                .isInstanceOf(Response.Transfer.class);
+        assertThat(large.submitRequest(
+                        banks.shop, new CreateTransfer(PAYEE, "key", PAYER, 1, 1_000, null, false, true)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     @Test

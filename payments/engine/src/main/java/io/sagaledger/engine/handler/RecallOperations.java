@@ -7,6 +7,7 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.CheckRecallStep;
 import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IsoData;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and accepts recalls. A refusal of either has no effect. */
 final class RecallOperations {
+    private static final Response.Problem NOTICE_BACKLOG = new Response.Problem(
+            ErrorCode.OVERLOADED,
+            "The participant's recalls have %d MiB of undelivered notices on this shard. The request had no effect."
+                    .formatted(OutcomeNotices.MAX_RECALL_BYTES_PER_REQUESTER >> 20));
+
     private final MachineState state;
     private final SagaEngine engine;
     private final SagaStarter starter;
@@ -45,6 +51,9 @@ final class RecallOperations {
         Response.Problem problem = checkRequest(caller.principal(), request);
         if (problem != null) {
             return new ApplyResult.Ready(problem);
+        }
+        if (state.notices.isRecallBacklogged(request.requesterId(), payer.getParticipantId())) {
+            return new ApplyResult.Ready(NOTICE_BACKLOG);
         }
         ApplyResult refusal = starter.checkAdmission(caller.principal(), request.requesterId(), request);
         if (refusal != null) {

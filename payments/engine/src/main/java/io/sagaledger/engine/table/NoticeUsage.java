@@ -82,7 +82,7 @@ final class NoticeUsage {
         return Math.min(share, amount) - Math.min(share, amount - delta);
     }
 
-    private static long toPairId(int payerParticipantId, int payeeParticipantId) {
+    static long toPairId(int payerParticipantId, int payeeParticipantId) {
         return ((long) payerParticipantId << Integer.SIZE) | payeeParticipantId;
     }
 

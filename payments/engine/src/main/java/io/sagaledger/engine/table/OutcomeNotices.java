@@ -1,5 +1,6 @@
 package io.sagaledger.engine.table;
 
+import com.carrotsearch.hppc.LongIntHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
@@ -33,6 +34,9 @@ public final class OutcomeNotices {
 
     /** Like {@link #MAX_COUNT_PER_ENDPOINT}, for the notices' keys, references and metadata. */
     public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
+
+    /** Bounds the owner's queued calls too, which take more heap than their notices. */
+    public static final int MAX_RECALL_BYTES_PER_REQUESTER = 8 << 20;
 
     /** From this multiple of the limits the share is smaller, which bounds the notices of an endpoint that stays offline. */
     private static final int LARGE_BACKLOG_FACTOR = 4;
@@ -91,6 +95,9 @@ public final class OutcomeNotices {
 
     /** By requester. These count against no endpoint, so that another participant's recalls cannot stop its payments. */
     private final UsageCounter recallBytes = new UsageCounter();
+
+    /** By the pair of the requester and the participant that decides. */
+    private final LongIntHashMap recallNoticeCounts = new LongIntHashMap();
 
     public OutcomeNotices(MachineContext context, Ledger ledger) {
         this.context = context;
@@ -197,6 +204,12 @@ public final class OutcomeNotices {
                 + usage.getPairDetailBytes(payerParticipantId, payeeParticipantId);
     }
 
+    /** Returns whether the requester's recalls have reached the limit of undelivered notices, and one of those concerns {@code payerParticipantId}. */
+    public boolean isRecallBacklogged(int requesterId, int payerParticipantId) {
+        return recallBytes.get(requesterId) >= MAX_RECALL_BYTES_PER_REQUESTER
+                && recallNoticeCounts.containsKey(NoticeUsage.toPairId(payerParticipantId, requesterId));
+    }
+
     /** Returns the heap that the notices of the recalls of {@code requesterId} take. */
     public long getRecallBytes(int requesterId) {
         return recallBytes.get(requesterId);
@@ -257,6 +270,10 @@ public final class OutcomeNotices {
                 : BlobTable.getStoredBytes(details.getLength(getDetailsHandle(row)));
         if (isRecall(row)) {
             recallBytes.add(getPayeeParticipantId(row), sign * (ROW_BYTES + storedBytes));
+            long pairId = NoticeUsage.toPairId(getPayerParticipantId(row), getPayeeParticipantId(row));
+            if (recallNoticeCounts.addTo(pairId, sign) == 0) {
+                recallNoticeCounts.remove(pairId);
+            }
         } else {
             usage.countNotice(getRole(row), getPayerParticipantId(row), getPayeeParticipantId(row), storedBytes, sign);
         }
