@@ -47,6 +47,7 @@ final class Http2Handler extends Http2ConnectionHandler {
     private final Connection clientConnection;
     private final Http2Connection.PropertyKey exchangeKey;
     private final Http2FrameBuffer frames;
+    private boolean completingRead;
 
     private Http2Handler(
             Http2ConnectionDecoder decoder,
@@ -73,6 +74,26 @@ final class Http2Handler extends Http2ConnectionHandler {
         clientConnection.getThrottle().limitOutput();
         context.pipeline().addBefore(context.name(), null, frames);
         super.handlerAdded(context);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        completingRead = true;
+        try {
+            super.channelReadComplete(context);
+        } finally {
+            completingRead = false;
+        }
+    }
+
+    /** Netty flushes after each read. Those frames share a write with the results of the same iteration of the event loop instead. */
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        if (completingRead) {
+            clientConnection.scheduleFlush();
+        } else {
+            super.flush(context);
+        }
     }
 
     @Override
