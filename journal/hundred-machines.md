@@ -7,3 +7,50 @@
 1. Which costs of a node grow with the number of nodes in its site, and what do they add to the latency? The smallest cluster with the target's fan-out is 5 x 20 machines of 4 cores.
 2. With local backpressure and the routing around slow machines, is the goodput per machine of 5 x 20 at least 75% of that of 5 x 3 in the same pool? Does it hold at twice the capacity, and while a site dies?
 3. What limits `scheme` with 3,000 banks in the target's shape, 5 x 10 machines of 8 cores? Fewer nodes do not have its traffic between all owners and all relays, and smaller ones do not load a node's single threads as much.
+
+## Method
+
+The machines were shared virtual ones (AMD EPYC) with the `wan` round trips, TLS and no ahead-of-time cache. Their network is a tunnel, whose processes run on the same cores, so a packet costs more than on a real one. Each figure is one run, and no run had a violation.
+Three values are the median machine, the 90th percentile and the worst. `peak` had one generator in each site. The generators of `scheme` had no delay to any site.
+
+## Before: the cluster-wide controller
+
+### `peak` on 5 x 20, with 120 shards and 20 M accounts
+
+The build, `7dc0ca94`, had neither local backpressure nor the routing around slow machines. Each rate ran for 20 s after a warm-up of 20 s. The network's limit was 173 / 272 ms.
+
+| Offered per s | p50 / p99, ms | Misses | us in the nodes | A node's cores | Steal, cores | Last node's time within its site; the median's, ms |
+|---|---|---|---|---|---|---|
+| 60,000 | 276 / 557 | 0 | 1,198 | 0.7, 0.8, 0.9 | 0.2, 0.8, 2.3 | 64; 14 |
+| 500,000 | 315 / 1,049 | 23,111 | 173 | 0.9, 1.0, 1.2 | 0.3, 1.1, 2.3 | 166; 21 |
+| 1,000,000 | 359 / 4,851 | 401,238 | 101 | 1.0, 1.2, 1.4 | 0.2, 0.9, 1.9 | 104; 25 |
+
+The last node was the same each time, and had about two cores of steal. At 1,000,000/s one generator was also up to 1.9 s behind. The threads of the cycle and the workers were idle for 65% of the time.
+
+**The cost that grows is packets.** A node sent about 10,000 per second at any of these rates, and 3,400 without load. The tunnel and the kernel took 1.4 cores for them, twice the node itself. A hop within a site took 7.5 ms instead of 2.2 on one host,
+and a transfer has about seven.
+
+| One node's packets in 246 s, of which 120 under load | Data | Sessions' acknowledgements | TCP's own |
+|---|---|---|---|
+| To the 19 nodes of its site, with the load reports | 550,000 | 162,000 | 245,000 |
+| To the 4 that share its shards | 132,000 | 26,000 | 53,000 |
+| To the other 76: relays' heartbeats, tokens and statistics | 273,000 | 159,000 | 174,000 |
+| Datagrams to all: load reports, heartbeats, probes and their acknowledgements | 566,000 | | |
+
+So a session now acknowledges every 250 ms instead of 25 unless a congestion window waits for it. A second run, with cycles of 10 ms, did not start, because its configuration had the key outside `tuning`.
+
+### `scheme` on 5 x 10, with 100 shards, 16 M accounts and 16 generators
+
+The build, `0ff4a069`, had the routing around slow machines and the rarer acknowledgements. Each rate ran for 25 s after a warm-up of 30 s.
+
+| Offered per s | Finished | p50 / p99, ms | Misses | us in the nodes | A node's cores | Steal, cores |
+|---|---|---|---|---|---|---|
+| 100,000 | All | 420 / 1,642 | 0 | 835 | 1.6, 2.1, 2.5 | 0.3, 2.2, 3.1 |
+| 300,000 | 224,000 | 1,633 / misses | 2,915,000 | 517 | 2.3, 2.8, 3.0 | 0.3, 1.4, 3.4 |
+
+| Finding | Evidence | Change |
+|---|---|---|
+| At 300,000/s the cluster refused payments and verdicts while three or four cores of most machines were idle | 2.3 M answers of 429, and 600,000 expired payments | [Local backpressure](local-backpressure.md) |
+| Pages of entries had a p99 of 5.6 s at 100,000/s | A replica ran one read per bank at a time, and a read ends in a later cycle. By calculation the largest bank needed 160 per second and replica, for the details of its pages. | Small reads run together, up to 64 records |
+| A node sent 12,000 to 22,000 packets per second | Every relay answers almost every worker in each cycle | Acknowledgements of lines are collected for 25 ms |
+| The p99 at 100,000/s | Most seconds had 570 to 710 ms. One generator with streams of the largest bank had a p99 of 1.9 s for its verdicts, against 0.2 s at the others. | None in the product |
