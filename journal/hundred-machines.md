@@ -54,3 +54,49 @@ The build, `0ff4a069`, had the routing around slow machines and the rarer acknow
 | Pages of entries had a p99 of 5.6 s at 100,000/s | A replica ran one read per bank at a time, and a read ends in a later cycle. By calculation the largest bank needed 160 per second and replica, for the details of its pages. | Small reads run together, up to 64 records |
 | A node sent 12,000 to 22,000 packets per second | Every relay answers almost every worker in each cycle | Acknowledgements of lines are collected for 25 ms |
 | The p99 at 100,000/s | Most seconds had 570 to 710 ms. One generator with streams of the largest bank had a p99 of 1.9 s for its verdicts, against 0.2 s at the others. | None in the product |
+
+## After: local backpressure
+
+These builds had [local backpressure](local-backpressure.md) as it was shortly before `38a5f3b3`. Each rate ran for 12 or 14 s, after a warm-up as long. All runs are from one pool, which grew from 15 to 100 nodes.
+
+### 5 x 3, against the controller
+
+| `peak`, 60 shards, 5 M accounts | `6751f730`, with the controller | With local backpressure and the routing around slow machines |
+|---|---|---|
+| 450,000/s on a cold cluster: p50 / p99, ms | 382 / 2,008 | 309 / 614 |
+| 450,000/s again | 132,838 misses | 319 / 733, no miss |
+| 650,000/s offered: finished | 512,000 | **610,000** |
+| us in the nodes there; a node's cores | 66; 2.2, 2.6, 2.7 | 50; 2.1, 2.3, 2.5 |
+| Steal there, cores | 0.1, 1.1, 1.4 | 0.1, 0.3, 1.7 |
+| Owner changes | 16 | 21 |
+
+This pool was slower than [the previous one](machines-two-commits.md), in which the controller had finished 650,000/s. The first run of the new build therefore looked like a regression, until this control. That run, with 10 M accounts, finished
+505,000, 537,000 and 595,000/s of 750,000, 1,000,000 and 1,500,000. Those figures are scaled from four of its five generators, because the last had not finished its checks when the run was stopped. It had 50 owner changes.
+
+Two runs in between did not start. They reused the cluster's id with its initial disks, which the nodes' disk witnesses rightly took for a rollback.
+
+### 5 x 20, with 200 shards, 45 M accounts and 15 generators
+
+| Offered per s, in this order | Finished | Misses | us in the nodes | A node's cores | Steal, cores | Cycle and workers: computing and sending; waiting for a core; idle |
+|---|---|---|---|---|---|---|
+| 1,400,000, on a cold cluster | 1,391,000 | 330,000 | 105 | 1.4, 1.6, 1.9 | 0.1, 0.6, 2.3 | 33; 21; 47% |
+| 2,400,000 | 2,250,000 | 783,000 | 74 | 1.7, 1.9, 2.1 | 0.1, 0.6, 1.6 | 40; 26; 34% |
+| 3,200,000 | **2,433,000** | Refusals | 78 | 1.9, 2.1, 2.2 | 0.2, 0.5, 1.5 | 42; 31; 27% |
+| 5,000,000 | 2,390,000 | Refusals | 81 | 2.1, 2.3, 2.3 | 0.2, 0.4, 1.8 | 46; 33; 21% |
+| 1,500,000 | All | 539 at 14 generators | 88 | 1.5, 1.7, 1.8 | 0.1, 0.4, 1.4 | 35; 20; 44% |
+| 1,200,000; all nodes of s2 are killed after 3 s | All | **0** | 92 | 1.4, 1.6, 1.8 | 0.1, 0.5, 1.8 | 31; 18; 51% |
+
+One generator had 3 cores of steal, fell 26 s behind in the overload, and had not caught up in the last two rows. The other 14 had a p99 of 660 to 1,040 ms in the fifth row. During the site's death their p99 was 900 to 1,310 ms, and their slowest transfer took 1.6 to 2.5 s.
+
+| At 2,400,000/s, ms | p50, p99 | Node's mean |
+|---|---|---|
+| Commit, at the owner | 107, 266 | 110, 147, 247 |
+| Commit to apply | 6, 405 | 13, 83, 270 |
+| Channel hop | 19, 350 | 37, 80, 174 |
+| All phases within a site | | 82 for the median node, and 788 for the last, whose threads waited for cores |
+
+**A machine of 5 x 20 finishes 60% of what one of 5 x 3 does,** against 10 to 29% for 0.4.0 and a target of 75%. At twice the capacity the goodput stays at 98% of its maximum. What stands in the way:
+
+- **Packets.** A node still sends 10,000 per second, against 4,000 to 7,000 in the small cluster, so the kernel and the tunnel take 1.2 of its 4 cores. The cycles are already 9 ms long there.
+- **Smaller batches.** A saga costs the cycle and the workers 52 us instead of 35, because each node's traffic is divided among 19 peers and 200 shards.
+- **Handovers.** There were 396 in 170 s, and 6 to 15% of the nodes counted as stragglers at any time. Their cost was not measured.
