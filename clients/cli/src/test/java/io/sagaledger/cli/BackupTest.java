@@ -493,7 +493,9 @@ class BackupTest {
                 .get("token")
                 .asText();
         operator.getResult(
-                "PUT /v1/participants/pulling", null, "{'delivery':'pull','approves_credits':true,'max_streams':3,'bic':'NORTDEFF','message_format':'iso20022'}");
+                "PUT /v1/participants/pulling",
+                null,
+                "{'delivery':'pull','approves_credits':true,'max_streams':3,'bic':'NORTDEFF','message_format':'iso20022'}");
         operator.getResult("PUT /v1/participants/pulling/availability", null, "{'available':false}");
         client.putCap("bank", "EUR", CAP).get();
         client.bookSettlement("bank", "pay-in", "EUR", null, PAY_IN).get();

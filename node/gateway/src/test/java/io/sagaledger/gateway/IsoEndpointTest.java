@@ -109,7 +109,7 @@ class IsoEndpointTest extends GatewayTestBase {
             }
         }
 
-        assertThat(memoryBudget.getReservedBytes()).isGreaterThan(200 * 3_000);
+        assertThat(memoryBudget.getReservedBytes()).isGreaterThan(200 * 2_000);
         responses.forEach(Runnable::run);
     }
 }

@@ -45,16 +45,23 @@ public record SagaDetails(
                 reader.hasRemaining() ? TransferAttributes.readFrom(reader) : TransferAttributes.NONE);
     }
 
-    /** Returns the {@link IsoData} in {@code bytes}. Details without any are not decoded. */
-    public static @Nullable IsoData findIso(byte[] bytes) {
+    /** Returns whether the encoding {@code bytes} has {@link IsoData#paymentDetails}. */
+    public static boolean hasPaymentDetails(byte[] bytes) {
+        return (readAttributeFlags(bytes) & TransferAttributes.PAYMENT_DETAILS_FLAG) != 0;
+    }
+
+    /** Returns {@link IsoData#notifiesPayer} of the encoding {@code bytes}. */
+    public static boolean notifiesPayer(byte[] bytes) {
+        return (readAttributeFlags(bytes) & TransferAttributes.NOTIFIES_PAYER_FLAG) != 0;
+    }
+
+    private static int readAttributeFlags(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         PackedKey.skipEncoding(reader);
         if (reader.readBoolean()) {
             reader.skipBytes(reader.readVarInt());
         }
         var _ = reader.readNullable(TransferId::readFrom);
-        return reader.hasRemaining() && TransferAttributes.hasIso(reader)
-                ? decode(bytes).attributes().iso()
-                : null;
+        return reader.hasRemaining() ? reader.readVarInt() : 0;
     }
 }

@@ -38,6 +38,11 @@ public record TransferAttributes(
     private static final int UNCLAIMED_FLAG = 512;
     private static final int ISO_FLAG = 1024;
 
+    /** These two repeat what the {@link IsoData} has, so that every replica learns it without decoding that. */
+    static final int PAYMENT_DETAILS_FLAG = 2048;
+
+    static final int NOTIFIES_PAYER_FLAG = 4096;
+
     public static TransferAttributes of(Metadata metadata, boolean voidable) {
         return metadata.isEmpty() && !voidable
                 ? NONE
@@ -123,9 +128,10 @@ public record TransferAttributes(
         return iso == null ? null : iso.returnKey();
     }
 
-    /** Reads only the start of an encoding. */
-    static boolean hasIso(ByteReader reader) {
-        return (reader.readVarInt() & ISO_FLAG) != 0;
+    private static int getIsoFlags(IsoData iso) {
+        return ISO_FLAG
+                | (iso.paymentDetails().length == 0 ? 0 : PAYMENT_DETAILS_FLAG)
+                | (iso.notifiesPayer() ? NOTIFIES_PAYER_FLAG : 0);
     }
 
     /** Returns whether the transfer's key is its {@code transaction_id}. */
@@ -157,7 +163,7 @@ public record TransferAttributes(
                 | (isUnclaimed() ? UNCLAIMED_FLAG : 0)
                 | (aliases.payer() == null ? 0 : PAYER_ALIAS_FLAG)
                 | (aliases.payee() == null ? 0 : PAYEE_ALIAS_FLAG)
-                | (iso == null ? 0 : ISO_FLAG);
+                | (iso == null ? 0 : getIsoFlags(iso));
     }
 
     public void writeTo(ByteWriter writer) {

@@ -33,7 +33,7 @@ final class IsoExchange implements OperationSource {
             new ResponseHead(200, IsoEndpoint.CONTENT_TYPE, Map.of("retry-after", "1"));
 
     /** A transaction's values, its request, and its report as objects and as XML, without its details. */
-    private static final int TRANSACTION_BYTES = 3 << 10;
+    private static final int TRANSACTION_BYTES = 2 << 10;
 
     /** A larger message is a file, which yields to interactive work. */
     private static final int MAX_INTERACTIVE_COUNT = 100;

@@ -14,7 +14,6 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.replica.machine.Principal;
-import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class CreditTransferTranslator {
     private final MessageOptions options;
     private final PaymentFinder finder;
     private final Supplier<Fields> fieldsFactory;
-    private final String deadline;
+    private final long deadlineMillis;
     private final Response.@Nullable Problem timeViolation;
 
     CreditTransferTranslator(
@@ -44,9 +43,8 @@ final class CreditTransferTranslator {
         this.finder = finder;
         this.fieldsFactory = fieldsFactory;
         // The shard enforces the end too, in its own time.
-        deadline = Instant.ofEpochMilli(Math.min(
-                        options.deadlineMillis(), validity.getDeadline().toEpochMilli()))
-                .toString();
+        deadlineMillis =
+                Math.min(options.deadlineMillis(), validity.getDeadline().toEpochMilli());
         timeViolation = validity.isCurrent() ? null : validity.createProblem();
     }
 
@@ -78,7 +76,7 @@ final class CreditTransferTranslator {
                 .putInteger(Field.AMOUNT, transfer.amount().minorUnits())
                 .putString(Field.CURRENCY, transfer.amount().currency())
                 .putInteger(Field.TIMEOUT_MS, options.timeoutMillis())
-                .putString(Field.DEADLINE, deadline)
+                .putTime(Field.DEADLINE, deadlineMillis)
                 .putString(Field.WAIT, options.waitsForOutcome() ? null : "accepted");
     }
 

@@ -1,7 +1,6 @@
 package io.sagaledger.gateway.iso;
 
 import io.sagaledger.gateway.json.Fields;
-import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -18,6 +17,6 @@ public record MessageOptions(boolean waitsForOutcome, long timeoutMillis, long d
         return new MessageOptions(
                 fields.isAlternativeSelected(Field.WAIT, "accepted", "terminal"),
                 CreateTransfer.parseTimeoutMillis(fields),
-                TimeRange.parseMillis(fields, Field.DEADLINE, CreateTransfer.NO_DEADLINE));
+                fields.getTimeMillis(Field.DEADLINE, CreateTransfer.NO_DEADLINE));
     }
 }

@@ -38,6 +38,8 @@ public final class Fields implements RequestFields {
         OBJECT,
         ARRAY,
         PARAMETER,
+        /** Milliseconds since the epoch, which no client can send. */
+        TIME,
         UNSUPPORTED
     }
 
@@ -216,6 +218,18 @@ public final class Fields implements RequestFields {
     public Fields putInteger(Field field, long value) {
         putValue(field, ValueType.INTEGER, value);
         return this;
+    }
+
+    public Fields putTime(Field field, long epochMillis) {
+        putValue(field, ValueType.TIME, epochMillis);
+        return this;
+    }
+
+    @Override
+    public long getTimeMillis(Field field, long defaultMillis) {
+        return hasValue(field) && getType(field) == ValueType.TIME
+                ? numbers[field.ordinal()]
+                : RequestFields.super.getTimeMillis(field, defaultMillis);
     }
 
     /** Marks {@code field} as an object, whose members the caller adds. */

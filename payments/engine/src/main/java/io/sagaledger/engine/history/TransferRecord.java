@@ -24,6 +24,7 @@ import io.sagaledger.model.TransferTerms;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ResponseRow;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A transfer of any kind, as the typed view of a private {@link TransferRow}. */
@@ -252,22 +253,25 @@ public class TransferRecord {
         }
     }
 
-    public final @Nullable IsoData findIso() {
-        return details == null ? null : SagaDetails.findIso(details);
+    /** Returns whether the payer's participant gets a notice of any outcome. */
+    public final boolean notifiesPayer() {
+        return details != null && SagaDetails.notifiesPayer(details);
     }
 
     /** Drops the parties and the remittance of a transfer that ends, so that neither its notices nor the history have them. */
     public final void removePaymentDetails() {
-        IsoData iso = findIso();
-        if (iso != null && iso.paymentDetails().length > 0) {
+        if (details != null && SagaDetails.hasPaymentDetails(details)) {
             SagaDetails current = getDetails();
+            IsoData iso = Objects.requireNonNull(current.attributes().iso());
             setDetails(current.withAttributes(current.attributes().withIso(iso.withoutPaymentDetails())));
         }
     }
 
     /** Like {@link #getDetailBytes}, after {@link #removePaymentDetails}. */
     public final int getRetainedDetailBytes() {
-        IsoData iso = findIso();
+        IsoData iso = details != null && SagaDetails.hasPaymentDetails(details)
+                ? getDetails().attributes().iso()
+                : null;
         return getDetailBytes() - (iso == null ? 0 : iso.paymentDetails().length);
     }
 

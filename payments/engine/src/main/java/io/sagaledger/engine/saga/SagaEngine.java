@@ -10,7 +10,6 @@ import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
-import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.Step;
@@ -356,10 +355,7 @@ public final class SagaEngine {
     }
 
     private void finishSaga(Saga saga, TransferState terminalState) {
-        IsoData iso = saga.findIso();
-        if (iso != null
-                && iso.notifiesPayer()
-                && !stepContext.notices().containsNotice(ApprovalRole.PAYER, saga.getSequence())) {
+        if (saga.notifiesPayer() && !stepContext.notices().containsNotice(ApprovalRole.PAYER, saga.getSequence())) {
             stepContext.notices().sendNotice(ApprovalRole.PAYER, saga);
         }
         long recordOffset = stepContext.history().appendTransfer(saga);

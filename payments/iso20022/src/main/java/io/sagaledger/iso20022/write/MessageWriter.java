@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException} for an identifier that its element cannot hold. Thread-safe.
  */
 public final class MessageWriter {
-    private static final int ESTIMATED_TRANSACTION_BYTES = 1_024;
+    private static final int ESTIMATED_HEADER_BYTES = 640;
+    private static final int ESTIMATED_TRANSFER_BYTES = 1_536;
+    private static final int ESTIMATED_STATUS_BYTES = 512;
 
     private MessageWriter() {}
 
@@ -133,7 +135,13 @@ public final class MessageWriter {
             throw new IllegalArgumentException("transactionCount=%d is not from 1 to %d"
                     .formatted(transactionCount, IncomingMessage.MAX_TRANSACTION_COUNT));
         }
-        XmlOutput output = new XmlOutput(type, (transactionCount + 1) * ESTIMATED_TRANSACTION_BYTES);
+        XmlOutput output = new XmlOutput(
+                type,
+                ESTIMATED_HEADER_BYTES
+                        + transactionCount
+                                * (type == MessageType.CREDIT_TRANSFER
+                                        ? ESTIMATED_TRANSFER_BYTES
+                                        : ESTIMATED_STATUS_BYTES));
         bodyWriter.accept(output);
         output.endDocument();
         return output.takeBytes();

@@ -6,6 +6,7 @@ import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,6 +71,11 @@ public interface RequestFields {
 
     default long getIntegerOrDefault(Field field, long minimum, long maximum, long defaultValue) {
         return hasValue(field) ? getInteger(field, minimum, maximum) : defaultValue;
+    }
+
+    /** Returns an optional RFC 3339 time. */
+    default long getTimeMillis(Field field, long defaultMillis) {
+        return TimeRange.parseMillis(this, field, defaultMillis);
     }
 
     /** Returns a required account id or amount. */

@@ -12,7 +12,6 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
@@ -488,7 +487,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         TransferParties parties = TransferParties.parseFields(fields);
         long amount = fields.getPositiveInteger(Field.AMOUNT);
         // 0 stands for no deadline in a claim.
-        long deadlineMillis = Math.max(1, TimeRange.parseMillis(fields, Field.DEADLINE, NO_DEADLINE));
+        long deadlineMillis = Math.max(1, fields.getTimeMillis(Field.DEADLINE, NO_DEADLINE));
         long timeoutMillis = hold
                 ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS)
                 : fields.getIntegerOrDefault(
