@@ -3,6 +3,7 @@ package io.sagaledger.gateway;
 import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
@@ -13,6 +14,9 @@ import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,5 +115,34 @@ class IsoEndpointTest extends GatewayTestBase {
 
         assertThat(memoryBudget.getReservedBytes()).isGreaterThan(200 * 2_000);
         responses.forEach(Runnable::run);
+    }
+
+    @Test
+    void acceptsVerdictsWhileTheBanksOwnPaymentsFillItsMemory() throws Exception {
+        memoryBudget = new MemoryBudget(32 << 20);
+        restartGateway(GatewayLimits.DEFAULT, null);
+        backend.deferredRequests = CreateTransfer.class::isInstance;
+        List<Runnable> responses = new ArrayList<>();
+        CompletableFuture<HttpResponse<String>> last;
+        do {
+            last = client.sendAsync(
+                    buildRequest(PAYER_TOKEN, ROUTE, formatMessage(100)).build(), HttpResponse.BodyHandlers.ofString());
+            for (int expectedCount = responses.size() + 100; responses.size() < expectedCount && !last.isDone(); ) {
+                Optional.ofNullable(backend.deferredResponses.poll(10, TimeUnit.MILLISECONDS))
+                        .ifPresent(responses::add);
+            }
+        } while (!last.isDone());
+        String verdict = "<TxInfAndSts><TxSts>ACCP</TxSts><ClrSysRef>" + FakeBackend.TRANSFER_ID.toApiString()
+                + "</ClrSysRef></TxInfAndSts>";
+
+        HttpResponse<String> answer = sendUnchecked(buildRequest(
+                PAYER_TOKEN,
+                ROUTE,
+                "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10'><FIToFIPmtStsRpt><GrpHdr><MsgId>V</MsgId></GrpHdr>"
+                        + verdict.repeat(300) + "</FIToFIPmtStsRpt></Document>"));
+        responses.forEach(Runnable::run);
+
+        assertThat(last.join().statusCode()).isEqualTo(429);
+        assertThat(answer.statusCode()).isEqualTo(200);
     }
 }

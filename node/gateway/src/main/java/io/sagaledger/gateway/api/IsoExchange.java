@@ -15,6 +15,7 @@ import io.sagaledger.gateway.operation.RequestSubmitter;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.iso20022.CreditTransfer;
 import io.sagaledger.iso20022.InvalidTransaction;
+import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.PaymentStatus;
 import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.iso20022.Transaction;
@@ -78,7 +79,11 @@ final class IsoExchange implements OperationSource {
         for (Transaction transaction : transactions) {
             byteCount += TRANSACTION_BYTES + 2L * getDetailBytes(transaction);
         }
-        if (!exchange.getMemory().tryStartOperation(byteCount)) {
+        // A bank's own waiting payments must leave room for its verdicts, which end those of other banks.
+        boolean takesReserve = translator.getMessage().type() != MessageType.STATUS_REPORT
+                && queue.getOutstandingCount() > 0
+                && !waiter.hasRoomForNewWork(byteCount);
+        if (takesReserve || !exchange.getMemory().tryStartOperation(byteCount)) {
             throw MemoryWaiter.createRefusal();
         }
         continueTransactions();
