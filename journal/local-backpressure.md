@@ -42,7 +42,7 @@ The model is `ClusterModel`: the real windows and queues before one bottleneck o
 |---|---|---|
 | First 429 at twice the capacity; at 1.25 times | 1 s; 10 s | 3 s; 20 s |
 | Goodput while every commit is 300 ms late for a third of the time | 90% | 75% |
-| Equal shares of banks at different sites, as a part of the capacity | Within 2.5 to 5% | Within 10%, and for a site that starts during the overload only after up to 30 s |
+| Equal shares of banks at different sites, as a part of the capacity | Within 2.5 to 5% | Within 10%. For a site that starts during the overload, within 17% after up to 30 s; it varied from 0 to 13% between builds. |
 | A cold cluster at half of its final capacity has no refusal if it starts at | 1/12 of that | 1/6 |
 | The delay of a general overload stays below 150 ms at a capacity of | 8,000/s | 48,000/s, or 160 ms with hundreds of banks. It is about 60 ms plus 480 writes per worker. |
 | A newcomer beside a heavier steady bank | Gets its share | [F540](bugs/F540-overloaded-bank-keeps-small-share.md) |

@@ -23,6 +23,10 @@ final class FairQueue {
     private static final long LIGHT_WAIT_NANOS = 50_000_000;
 
     private static final long TIMEOUT_NANOS = 10_000_000_000L;
+
+    /** The backlog from before an overflow would otherwise take seconds to drain, and lower the throughput meanwhile. */
+    private static final long OVERLOADED_TIMEOUT_NANOS = 1_000_000_000;
+
     private static final long SCAN_INTERVAL_NANOS = 100_000_000;
 
     /** A flow counts as overloaded for this long after it has overflowed. */
@@ -245,6 +249,15 @@ final class FairQueue {
         addWeight(flow, -workingRow.getWeight());
     }
 
+    private long selectTimeoutNanos(Flow flow, long nowNanos) {
+        if (canWait(flow)) {
+            return flow.admittedNanos > nowNanos - TIMEOUT_NANOS ? Long.MAX_VALUE : TIMEOUT_NANOS;
+        }
+        return nowNanos < flow.overloadedUntilNanos && flow.getWaitNanos(nowNanos) <= TIMEOUT_NANOS
+                ? OVERLOADED_TIMEOUT_NANOS
+                : TIMEOUT_NANOS;
+    }
+
     /** Refuses the requests that have timed out, and forgets idle flows. */
     void expireRequests(long nowNanos) {
         if (nowNanos < nextScanNanos || (decisions.flowsByKey.isEmpty() && otherRequests.flowsByKey.isEmpty())) {
@@ -253,10 +266,13 @@ final class FairQueue {
         nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
         // The handler can add a request, so it runs once the flows are consistent.
         var expiredAddresses = new RecordQueue();
+        long totalWeight = weight;
         for (FlowClass flowClass : List.of(decisions, otherRequests)) {
             for (Flow flow : flowClass.turns) {
-                boolean advancing = canWait(flow) && flow.admittedNanos > nowNanos - TIMEOUT_NANOS;
-                while (!advancing && flow.getWaitNanos(nowNanos) > TIMEOUT_NANOS) {
+                long timeoutNanos = selectTimeoutNanos(flow, nowNanos);
+                // Refusing a long backlog at once would stall the worker.
+                long minWeight = timeoutNanos < TIMEOUT_NANOS ? flow.weight - flow.weight * standingLimit / totalWeight - 1 : 0;
+                while (flow.weight > minWeight && flow.getWaitNanos(nowNanos) > timeoutNanos) {
                     flow.requests.removeValue();
                     expiredAddresses.addValue(flow.requests.removeValue());
                     expiredAddresses.addValue(flow.requests.removeValue());

@@ -79,6 +79,22 @@ class FairQueueTest {
     }
 
     @Test
+    void refusesTheStaleBacklogOfAnOverloadedFlowGradually() {
+        queue.setStandingLimit(100);
+        addWrites(1, 1_000, 1);
+        addWrites(2, 1, 1);
+        addWriteAt(4 * SECOND);
+
+        queue.expireRequests(nowNanos);
+        assertThat(refused).hasSizeBetween(100, 102);
+        for (int scan = 1; scan <= 10; scan++) {
+            queue.expireRequests(nowNanos + scan * SECOND / 10);
+        }
+
+        assertThat(refused).hasSize(1_001).allMatch(address -> address.participantId() == 1);
+    }
+
+    @Test
     void neitherDelaysNorRefusesAParticipantBehindAnothersBacklog() {
         addWrites(1, 100, 1);
         addWriteAt(4 * SECOND);

@@ -507,7 +507,7 @@ class OverloadModelTest {
         assertThat(small.refusedCount).isZero();
         for (Client client : List.of(established, newcomer)) {
             assertThat(client.admittedCount / 10.0)
-                    .isCloseTo(CAPACITY_PER_SECOND / 2.0, within(CAPACITY_PER_SECOND / 10.0));
+                    .isCloseTo(CAPACITY_PER_SECOND / 2.0, within(CAPACITY_PER_SECOND / 6.0));
         }
     }
 
