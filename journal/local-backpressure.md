@@ -32,6 +32,7 @@ The model is `ClusterModel`: the real windows and queues before one bottleneck o
 | A replica's fastest write has no queueing. | A site that started during an overload got 91% of the model's capacity. The periodic halving lets it measure again. |
 | A long queue shows a flood. | So did the backlog of a takeover, and a cold JVM. Only a rise of the offered rate counts now. |
 | Every flow that overflows should yield. | A slowly rising flood then cut a steady bank to 41% on average. Only a surge lowers the weight now. |
+| Smaller windows always relieve a worker. | With 600 shards the number of entries is the load. One run fell to 4,300/s with 237 changes of owner. With windows of at least 7 to 12 and entries spaced by the delay, the next finished 106,000/s with none. The two changes were not measured apart, and the host was busier in the first run. |
 | A stream that carries a payroll has most of the log. | Verdicts are writes too, and 1,652 of 20,000 lines were refused. The cluster's own writes no longer count. |
 
 ## What it costs

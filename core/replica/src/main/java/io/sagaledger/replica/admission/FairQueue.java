@@ -271,7 +271,8 @@ final class FairQueue {
             for (Flow flow : flowClass.turns) {
                 long timeoutNanos = selectTimeoutNanos(flow, nowNanos);
                 // Refusing a long backlog at once would stall the worker.
-                long minWeight = timeoutNanos < TIMEOUT_NANOS ? flow.weight - flow.weight * standingLimit / totalWeight - 1 : 0;
+                long minWeight =
+                        timeoutNanos < TIMEOUT_NANOS ? flow.weight - flow.weight * standingLimit / totalWeight - 1 : 0;
                 while (flow.weight > minWeight && flow.getWaitNanos(nowNanos) > timeoutNanos) {
                     flow.requests.removeValue();
                     expiredAddresses.addValue(flow.requests.removeValue());

@@ -15,7 +15,9 @@ final class WriteWindow {
     /** A worker's replicas share at most this many minimum windows, so that their backlog does not grow with the number of shards. */
     private static final int MIN_WINDOWS_PER_WORKER = 5;
 
-    private static final int MAX_GUARANTEE_DIVISOR = 32;
+    /** Much smaller entries would cost as much CPU time, and so only lower the throughput. */
+    private static final int LEAST_SIZE = 12;
+
     private static final int RESERVE_DIVISOR = 2;
 
     /** A stall delays all writes in flight, but shrinks the window only by this factor. */
@@ -129,7 +131,7 @@ final class WriteWindow {
         double latency = (double) Math.max(1, latencyNanos);
         guaranteedSize = Math.clamp(
                 guaranteedSize + weight * (2 * MAX_TARGET_LATENCY_NANOS / latency - 1),
-                Math.ceil(minSize / MAX_GUARANTEE_DIVISOR),
+                Math.min(LEAST_SIZE, minSize),
                 minSize);
         // Within a round trip the window approaches the size at which the observed throughput would take the target
         // latency.
@@ -137,7 +139,7 @@ final class WriteWindow {
                 initialSize * computeRatio(latency, sender) + sender.growthFraction * guaranteedSize,
                 minSize + MAX_SIZE_PER_DEMAND * demand);
         double gain = Math.min(1, (double) weight / initialSize);
-        size += gain * (Math.max(sender == SenderLoad.NORMAL ? guaranteedSize : 1, desiredSize) - size);
+        size += gain * (Math.max(sender == SenderLoad.NORMAL ? guaranteedSize : LEAST_SIZE, desiredSize) - size);
     }
 
     private double computeRatio(double latency, SenderLoad sender) {

@@ -65,6 +65,7 @@ public final class ShardHost implements ConsensusListener {
 
     private static final long TICK_INTERVAL_NANOS = 20_000_000;
     private static final int TICKS_PER_TIMEOUT_SCAN = 50;
+    private static final int TICKS_PER_DELAY_SAMPLE = 10;
 
     private final HostContext context;
     private final ReplicaTable replicas;
@@ -319,6 +320,9 @@ public final class ShardHost implements ConsensusListener {
                     due.stream().map(ShardReplica::getCheckpointer).toList());
         }
         router.onTick();
+        if (tickCount % TICKS_PER_DELAY_SAMPLE == 0) {
+            context.setCommitDelayNanos(replicas.getAdmissionStatus().delayNanos());
+        }
     }
 
     public AdmissionStatus getAdmissionStatus() {

@@ -20,6 +20,9 @@ public final class HostContext {
 
     private static final long MAX_SCALED_ENTRY_INTERVAL_NANOS = 30_000_000;
 
+    /** While commits wait, that limit falls by up to this factor, because smaller windows would not reduce the number of entries. */
+    private static final int MAX_CONGESTION_FACTOR = 4;
+
     private final HostConfig config;
     private final MachineProtocol protocol;
     private final HostEnvironment environment;
@@ -30,6 +33,7 @@ public final class HostContext {
     private Topology topology;
     private int replicaCount;
     private long batchingIntervalNanos;
+    private long commitDelayNanos;
     private long nowNanos;
     private long clusterTimeOffsetMillis;
     private long lastUniqueId;
@@ -81,10 +85,21 @@ public final class HostContext {
         batchingIntervalNanos = intervalNanos;
     }
 
+    /** Sets how much queues add to the commits of this worker's replicas. */
+    public void setCommitDelayNanos(long delayNanos) {
+        commitDelayNanos = delayNanos;
+    }
+
     /** Returns the least time between two entries of a shard, unless the first is full. */
     public long getEntryIntervalNanos() {
         long scaledNanos = Math.max(batchingIntervalNanos, replicaCount * ENTRY_INTERVAL_NANOS_PER_REPLICA);
-        return Math.max(config.entryIntervalNanos(), Math.clamp(scaledNanos, 1, MAX_SCALED_ENTRY_INTERVAL_NANOS));
+        long congestedNanos = Math.min(
+                commitDelayNanos,
+                MAX_CONGESTION_FACTOR
+                        * Math.min(replicaCount * ENTRY_INTERVAL_NANOS_PER_REPLICA, MAX_SCALED_ENTRY_INTERVAL_NANOS));
+        return Math.max(
+                Math.max(config.entryIntervalNanos(), congestedNanos),
+                Math.clamp(scaledNanos, 1, MAX_SCALED_ENTRY_INTERVAL_NANOS));
     }
 
     public int getSite() {
