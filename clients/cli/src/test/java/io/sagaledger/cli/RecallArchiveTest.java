@@ -67,8 +67,10 @@ class RecallArchiveTest {
                 assertThat(recall.amount()).isEqualTo(60);
                 assertThat(Duration.between(Instant.now(), Instant.parse(recall.deadline())))
                         .isGreaterThan(Duration.ofDays(396 + 20));
-                assertThat(new ApiCaller(config.nodes(), config.token()).readText("/metrics"))
-                        .containsPattern("sagaledger_recalls_open\\{shard=\"0\"} 1");
+                // The node that answers can be a follower that has not applied the recall yet.
+                await().untilAsserted(
+                                () -> assertThat(new ApiCaller(config.nodes(), config.token()).readText("/metrics"))
+                                        .containsPattern("sagaledger_recalls_open\\{shard=\"0\"} 1"));
             }
             CommandOutput.captureOutput(
                     0, "backup", "--cluster=" + source.getDirectory(), "--output=" + backupDirectory);
