@@ -57,7 +57,7 @@ function describeState({ state, kind, group_id }) {
 
 /** @param {Transfer} transfer */
 export function createTransferDetails(transfer) {
-  const { state, reason, currency } = transfer;
+  const { reason, currency } = transfer;
   const stateDescription = describeState(transfer);
   const participants = [transfer.payer_participant, transfer.payee_participant];
   return [
