@@ -21,6 +21,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Settlement windows](settlement-windows.md)
 - [Net debit caps](net-debit-caps.md)
 - [Recalls](recalls.md)
+- [Transaction ids](transaction-ids.md)
 - [Aliases](aliases.md)
 - [Transfer fields, refunded amounts and hold notices](transfer-fields.md)
 - [The operator's and the participant's controls](account-controls.md)

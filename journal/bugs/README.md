@@ -191,6 +191,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F500: An exposure showed some legs of a group](F500-exposure-shows-part-of-a-group.md)
 - [F501: A batch of large payouts stalled all payments](F501-batch-of-payouts-stalls-the-cluster.md)
 - [F540: An overloaded bank keeps a small share beside a heavier steady one](F540-overloaded-bank-keeps-small-share.md)
+- [F600: The owner took a channel header for a grant](F600-channel-header-taken-for-a-grant.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
