@@ -56,7 +56,8 @@ public final class Stubs {
                 createStub(
                         MachineResponse.class, (name, _) -> name.equals("toString") ? arguments[0].toString() : true);
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
-            case "getWriteLookup" -> createStub(WriteLookup.class, (_, _) -> false);
+            case "getWriteLookup" ->
+                createStub(WriteLookup.class, (name, _) -> name.equals("createCompanion") ? null : (Object) false);
             case "getRequestFormat" -> TestRequest.FORMAT;
             case "getMessageFormat" -> TestMessage.FORMAT;
             case "getDisclosureRules" ->

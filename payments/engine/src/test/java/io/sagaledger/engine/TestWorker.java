@@ -4,10 +4,12 @@ import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WriteCall;
 import java.util.ArrayDeque;
@@ -119,6 +121,12 @@ final class TestWorker implements WriteCall {
 
     @Override
     public void submitWrite(MachineRequest write, Predicate<ResponseRow> isFinal, Consumer<MachineResponse> callback) {
+        RequestRow companion = PaymentProtocol.INSTANCE
+                .getWriteLookup()
+                .createCompanion(RequestRow.of(principal, write, 0, RequestFormat.INSTANCE), TestCluster.SHARDING);
+        if (companion != null) {
+            submitRequest(companion.decodeRequest(RequestFormat.INSTANCE), _ -> {});
+        }
         submitRequest(write, callback);
     }
 

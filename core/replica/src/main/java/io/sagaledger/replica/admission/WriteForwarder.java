@@ -25,6 +25,7 @@ import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -78,6 +79,7 @@ public final class WriteForwarder {
     private final ReadBarrierQueue reads;
     private final ReplyDispatcher replies;
     private final LocalOwner localOwner;
+    private final Consumer<RequestRow> companionRouter;
 
     /** By request id. These and the unsent writes count in the window. */
     private final RecordTable forwardedWrites = new RecordTable(STATE.getColumnCount(), RequestRow.CAPACITY);
@@ -112,7 +114,9 @@ public final class WriteForwarder {
             ReadBarrierQueue reads,
             ReplyDispatcher replies,
             SurgeDetector surges,
-            LocalOwner localOwner) {
+            LocalOwner localOwner,
+            Consumer<RequestRow> companionRouter) {
+        this.companionRouter = companionRouter;
         this.replies = replies;
         this.context = context;
         this.replica = replica;
@@ -152,7 +156,13 @@ public final class WriteForwarder {
     private final class QueueHandler implements FairQueue.Handler {
         @Override
         public void onAdmitted(RequestRow write, int sink, long callId, SenderLoad sender) {
+            RequestRow companion = context.getProtocol()
+                    .getWriteLookup()
+                    .createCompanion(write, context.getTopology().sharding());
             forwardWrite(write, sink, callId, sender, context.getNowNanos());
+            if (companion != null) {
+                companionRouter.accept(companion);
+            }
         }
 
         @Override

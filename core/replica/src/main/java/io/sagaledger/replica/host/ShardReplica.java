@@ -141,7 +141,16 @@ final class ShardReplica implements ReplicaView {
                 gate,
                 () -> state.getChannels().getSuspensions().captureGenerations(shard));
         reads = new ReadBarrierQueue(context, shard, this::getMachine, replies);
-        writes = new WriteForwarder(context, this, this::getMachine, results, reads, replies, surges, this::admitWrite);
+        writes = new WriteForwarder(
+                context,
+                this,
+                this::getMachine,
+                results,
+                reads,
+                replies,
+                surges,
+                this::admitWrite,
+                router::routeWithoutResponse);
         timedReads = new LogTimeQueue(context, this, this::getState, this::addFence);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(

@@ -48,6 +48,7 @@ public final class Router {
     private final long[][] backoffUntilNanos;
 
     private final List<ClientSink> clients = new ArrayList<>();
+    private final int discardingClient = addClient(DiscardingClient.INSTANCE);
     private final OpenCalls localCalls;
     private final int localSink;
 
@@ -103,6 +104,11 @@ public final class Router {
         } else {
             sendRequest(node, request, calls.addRequest(request, client, requestId));
         }
+    }
+
+    /** Like {@link #routeRequest}, for a request whose outcome nobody needs. */
+    public void routeWithoutResponse(RequestRow request) {
+        routeRequest(request, discardingClient, 0);
     }
 
     /** Sends a local read to the nearest replica that should answer quickly, for a client that needs no failover. Returns false if there is none. */

@@ -77,6 +77,7 @@ class WriteForwarderTest {
                 new ReadBarrierQueue(context, 0, () -> machine, dispatcher),
                 dispatcher,
                 new SurgeDetector(),
-                (_, _, _, _) -> {});
+                (_, _, _, _) -> {},
+                _ -> {});
     }
 }

@@ -15,13 +15,15 @@ import io.sagaledger.model.operation.transaction.FindClaimHolder;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WriteCall;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one request for a transfer with a transaction id. It submits the claim beside the transfer, and normally does nothing else.
+ * Executes one request for a transfer with a transaction id. The replica that admits the transfer sends its first claim, which normally suffices.
  * If the payer's shard answers without the claim, it finds out who holds the id, replaces a claim that can have no holder, and tells
  * that shard the result. The engine's page explains why that is safe.
  */
@@ -62,16 +64,21 @@ final class ClaimResolution {
             call.submitWrite(request, isFinal, callback);
             return;
         }
-        var resolution = new ClaimResolution(request, call, isFinal, callback);
-        // The operator's request does not tell the payer's participant.
-        if (!call.getPrincipal().isOperator()) {
-            resolution.submitClaim(
-                    call.getPrincipal().participantId(),
-                    ClaimTransaction.NOT_STARTED,
-                    ClaimTransaction.NO_VERSION,
-                    _ -> {});
+        new ClaimResolution(request, call, isFinal, callback).submitWrite(request);
+    }
+
+    /** Returns the claim that accompanies {@code request}, or null. The operator's request does not tell the payer's participant. */
+    static @Nullable ClaimTransaction createFirstClaim(Principal caller, CreateTransfer request) {
+        if (!request.attributes().hasTransactionId() || request.isClaimChecked() || caller.isOperator()) {
+            return null;
         }
-        resolution.submitWrite(request);
+        return new ClaimTransaction(
+                caller.participantId(),
+                request.packedKey().normalize(),
+                request.account(),
+                ClaimTransaction.NOT_STARTED,
+                ClaimTransaction.NO_VERSION,
+                request.deadlineMillis());
     }
 
     private void submitWrite(CreateTransfer write) {

@@ -2,6 +2,7 @@ package io.sagaledger.engine.runtime;
 
 import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -10,6 +11,7 @@ import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WriteCall;
 import io.sagaledger.replica.machine.WriteLookup;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the payee's attestation to a transfer or a hold that has none, which saves a commit. Aliases are resolved before that. */
 enum PayeeLookup implements WriteLookup {
@@ -36,12 +38,27 @@ enum PayeeLookup implements WriteLookup {
 
     @Override
     public boolean needsResolution(RequestRow write) {
-        if (write.getTypeCode() != CreateTransfer.SPEC.code()
-                && write.getTypeCode() != CreateTransfer.ATTESTED_TYPE_CODE) {
+        if (!isTransfer(write)) {
             return false;
         }
         var transfer = (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE);
         return transfer.needsResolution() || transfer.attributes().hasTransactionId();
+    }
+
+    @Override
+    public @Nullable RequestRow createCompanion(RequestRow write, Sharding sharding) {
+        ClaimTransaction claim = isTransfer(write)
+                ? ClaimResolution.createFirstClaim(
+                        write.getPrincipal(), (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE))
+                : null;
+        return claim == null
+                ? null
+                : RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
+    }
+
+    private static boolean isTransfer(RequestRow write) {
+        return write.getTypeCode() == CreateTransfer.SPEC.code()
+                || write.getTypeCode() == CreateTransfer.ATTESTED_TYPE_CODE;
     }
 
     @Override

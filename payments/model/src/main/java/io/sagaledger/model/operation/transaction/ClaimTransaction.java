@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * Stores the claim of {@code transactionId} for {@code account}, unless the participant has an unexpired one other than
- * {@code replacedVersion}. The response is the newest claim. No client sees it.
+ * {@code replacedVersion}. The response is the newest claim. It follows an admitted transfer, and no client sees it.
  *
  * @param anchorMillis the start of the transfer, or {@link #NOT_STARTED}
  * @param replacedVersion that of a claim that can never have a holder, or {@link #NO_VERSION}
@@ -54,7 +54,7 @@ public record ClaimTransaction(
             FeatureLevel.LEVEL_5,
             ClaimTransaction.class,
             Authorization.ANY_CALLER,
-            WorkClass.NEW_WRITE,
+            WorkClass.DECISION,
             ShardKey.TRANSACTION,
             Idempotency.KEYED,
             new RowDecoder<>(LAYOUT, ClaimTransaction::readFields),
@@ -62,11 +62,6 @@ public record ClaimTransaction(
 
     public boolean hasStartedTransfer() {
         return anchorMillis != NOT_STARTED;
-    }
-
-    @Override
-    public WorkClass getWorkClass() {
-        return hasStartedTransfer() ? WorkClass.DECISION : WorkClass.NEW_WRITE;
     }
 
     @Override
