@@ -16,7 +16,8 @@
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
  *   deadline: string, reference?: string, refund_of?: string, group_id?: string, leg?: number, window?: number,
  *   payer_participant: string | null, payee_participant: string | null, refunded_amount: number | null,
- *   reason_code: string | null, metadata?: Record<string, string>, voidable?: boolean, steps: Step[]}} Transfer
+ *   reason_code: string | null, transaction_id?: string,
+ *   metadata?: Record<string, string>, voidable?: boolean, steps: Step[]}} Transfer
  * @typedef {{id: string, state: string, reason: string | null, failed_leg: number | null,
  *   legs: Transfer[]}} TransferGroup
  * @typedef {{id: number, currency: string, status: string, balance: number, held: number,
