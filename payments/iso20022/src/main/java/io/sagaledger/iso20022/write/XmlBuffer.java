@@ -3,7 +3,7 @@ package io.sagaledger.iso20022.write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Encodes elements and text in UTF-8. Names are ASCII constants. Woodstox took twice as long; see journal/iso20022-routes.md. */
+/** Encodes elements and text in UTF-8. Names are ASCII constants. Woodstox took about 1.6 times as long; see journal/iso20022-routes.md. */
 final class XmlBuffer {
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
