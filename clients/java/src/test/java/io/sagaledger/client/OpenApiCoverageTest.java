@@ -95,6 +95,7 @@ class OpenApiCoverageTest {
                 "createTransfer",
                 client -> client.createTransfer(TRANSFER),
                 client -> client.startTransfer(TRANSFER),
+                client -> client.createTransfer(TRANSFER.withTransactionId("id").withDeadline(Instant.EPOCH)),
                 client -> client.createTransfer(TRANSFER.withPayerAlias(ALIAS).withPayeeAlias(ALIAS)));
         addCalls(
                 "createHold",
@@ -108,7 +109,10 @@ class OpenApiCoverageTest {
                 client -> client.createTransferGroup(group),
                 client -> client.startTransferGroup(group));
         addCalls("getTransferGroup", client -> client.withLocalReads().getTransferGroup("id"));
-        addCalls("findTransfer", client -> client.withLocalReads().getTransferByKey(1, "key"));
+        addCalls(
+                "findTransfer",
+                client -> client.withLocalReads().getTransferByKey(1, "key"),
+                client -> client.getTransferByTransactionId("bank", "id"));
         addCalls("getTransfer", client -> client.withLocalReads().getTransfer("id"));
         addCalls("acceptTransfer", client -> client.acceptHold("id"), client -> client.acceptHold("id", 1));
         addCalls("rejectTransfer", client -> client.rejectHold("id", "AC04"));
