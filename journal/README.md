@@ -74,6 +74,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [A soak, a restore and faults on busy hosts](soak.md)
 - [One health state per replica](health.md)
 - [A node that lacks CPU time](starved-node.md)
+- [Routing around slow machines](stragglers.md)
 - [Why one site's faults failed requests on busy hosts](busy-hosts.md)
 - [Long cycles on lossy links, and the restart of a whole cluster](long-cycles.md)
 - [Readiness](readiness.md)

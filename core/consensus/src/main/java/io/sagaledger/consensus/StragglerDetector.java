@@ -12,13 +12,17 @@ final class StragglerDetector {
     private static final int MIN_EXCESS_MILLIS = 20;
     /** Above this, the peers lack CPU time too. */
     private static final int MAX_PEER_DELAY_MILLIS = 50;
+    /** Above this, the peers are near their capacity, where nodes take turns to be the slowest. */
+    private static final int BUSY_PEER_DELAY_MILLIS = 20;
     /** The cycles of a saturated node are shorter, so no load explains such pauses. */
     private static final int MIN_EXTERNAL_PAUSE_MILLIS = 35;
 
     /** Workers that are this late in three windows in a row need no further confirmation. */
     private static final int SEVERE_DELAY_MILLIS = 200;
 
-    private static final long CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
+    private static final long SEVERE_CONFIRMATION_NANOS = 750 * Timeouts.MILLISECOND_NANOS;
+    /** A compilation, a checkpoint or a step in the load ends sooner, and delays requests less than two handovers. */
+    private static final long CONFIRMATION_NANOS = 4_000 * Timeouts.MILLISECOND_NANOS;
     /** Exceeds the backlog that a handover causes, and the time by which equally busy workers differ in draining one. */
     private static final long CONFIRMATION_UNDER_LOAD_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
@@ -80,10 +84,19 @@ final class StragglerDetector {
                 ? Math.min(normalPauseNanos, normalDelayNanos) < time.getNanos()
                 : comparable && isConfirmed(connected, links.size(), fastDelayMillis)) {
             backoff.recordFault(time.getNanos());
-        } else if (arePeersSlow() && delays.getRecentMillis() < peerDelayMillis) {
+        } else if (isFasterThanBusyPeers(successors)) {
             // The successors are overloaded, and this node is now the better owner.
             backoff.endNow();
         }
+    }
+
+    /** Uses the mean, because the stragglers that return first would hide an overloaded successor from the median. */
+    private boolean isFasterThanBusyPeers(List<LinkMonitor> successors) {
+        double meanMillis = successors.stream()
+                .mapToInt(LinkMonitor::getPeerDelayMillis)
+                .average()
+                .orElse(0);
+        return meanMillis > Math.max(MAX_PEER_DELAY_MILLIS, delays.getRecentMillis());
     }
 
     private static int selectDelay(List<LinkMonitor> peers, int partCount) {
@@ -99,16 +112,23 @@ final class StragglerDetector {
     private boolean isConfirmed(List<LinkMonitor> connected, int peerCount, int fastDelayMillis) {
         if (pauses.getSustainedMillis() >= MIN_EXTERNAL_PAUSE_MILLIS
                 && fastDelayMillis <= MAX_PEER_DELAY_MILLIS
-                && time.hasElapsed(normalPauseNanos, CONFIRMATION_NANOS)) {
+                && time.hasElapsed(
+                        normalPauseNanos,
+                        pauses.getSustainedMillis() > SEVERE_DELAY_MILLIS
+                                ? SEVERE_CONFIRMATION_NANOS
+                                : CONFIRMATION_NANOS)) {
             return true;
         }
         long worseCount = connected.stream()
                 .filter(peer -> peer.isPeerDegraded() || peer.getPeerDelayMillis() > delays.getRecentMillis())
                 .count();
-        if (worseCount == 0 && !arePeersSlow()) {
-            return time.hasElapsed(normalDelayNanos, CONFIRMATION_NANOS)
-                    || (delays.getMinimumMillis(3) > SEVERE_DELAY_MILLIS
-                            && pauses.getRecentMillis() <= MAX_PEER_DELAY_MILLIS);
+        boolean severe = !arePeersSlow()
+                && delays.getMinimumMillis(3) > SEVERE_DELAY_MILLIS
+                && pauses.getRecentMillis() <= MAX_PEER_DELAY_MILLIS;
+        boolean lasting =
+                peerDelayMillis <= BUSY_PEER_DELAY_MILLIS && time.hasElapsed(normalDelayNanos, CONFIRMATION_NANOS);
+        if (worseCount == 0 && (severe || lasting)) {
+            return true;
         }
         // Three of a group's five replicas remain as its owners.
         boolean leavesMajority = worseCount == 0 || 2 * (worseCount + peerCount - connected.size()) < peerCount;

@@ -27,7 +27,7 @@ class StragglerTest {
     void movesTheGroupsOfAThrottledNodeAndReturnsThemOneAtATime() {
         throttleNodes(40, 27, 1);
 
-        assertThat(cluster.runUntil(() -> isOwnedBy(0, 2, 3, 4))).isBetween(1_500L, 3_500L);
+        assertThat(cluster.runUntil(() -> isOwnedBy(0, 2, 3, 4))).isBetween(4_500L, 7_000L);
         List<Long> terms = getTerms();
         cluster.runFor(30_000);
         assertThat(getTerms()).isEqualTo(terms);
@@ -44,7 +44,7 @@ class StragglerTest {
     void movesAllGroupsToTheOnlyNodeThatIsNotThrottled() {
         throttleNodes(40, 27, 0, 1, 3, 4);
 
-        assertThat(cluster.runUntil(() -> isOwnedBy(2))).isLessThan(5_000);
+        assertThat(cluster.runUntil(() -> isOwnedBy(2))).isLessThan(8_500);
     }
 
     @Test
@@ -68,6 +68,21 @@ class StragglerTest {
         assertThat(getTerms()).isEqualTo(terms);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 3000", "30, 8000"})
+    void movesNoGroupWhileNodesTakeTurnsToBeTheSlowest(int commonDelayMillis, int turnMillis) {
+        List<Long> terms = getTerms();
+
+        for (int turn = 0; turn < 10; turn++) {
+            int slowNode = turn % NodeIds.SITE_COUNT;
+            cluster.getMemberNodes(0)
+                    .forEach(node -> node.applyDelayMillis = _ -> node.id == slowNode ? 150 : commonDelayMillis);
+            cluster.runFor(turnMillis);
+        }
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
     @Test
     void movesNoGroupForTheGarbageCollectionsOfOneNode() {
         List<Long> terms = getTerms();
@@ -84,7 +99,7 @@ class StragglerTest {
     void bypassesAStragglerOnlyIfTheDetourIsFaster(int delayMillis, boolean expectedBypassed) {
         cluster.getNode(1).applyDelayMillis = _ -> delayMillis;
 
-        cluster.runFor(5_000);
+        cluster.runFor(8_000);
 
         assertThat(cluster.getNode(1).statuses.values()).allSatisfy(status -> {
             assertThat(status.health()).isEqualTo(Health.DEGRADED);

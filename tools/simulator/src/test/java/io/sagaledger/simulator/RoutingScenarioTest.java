@@ -216,7 +216,7 @@ class RoutingScenarioTest {
     @Test
     void sendsRequestsAroundAReplicaThatPausesBriefly() {
         SimulatedNode replica = scenario.getNode("s3n1");
-        for (int cycle = 0; cycle < 80; cycle++) {
+        for (int cycle = 0; cycle < 120; cycle++) {
             scenario.submitRequest("s3n2", new GetAccount(payer, true));
             replica.pauseProcess();
             scenario.runFor(SECOND / 20);
