@@ -169,6 +169,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The `scheme` workload, and where the product breaks under it](scheme-workload.md)
 - [Dividing `scheme` among generators](scheme-generators.md)
 - [What limits `scheme`](scheme-throughput.md)
+- [Late events and slow payments in `scheme`](scheme-streams-and-faults.md)
 - [The 30 s limit in `bench`](bench-deadlines.md)
 - [The test suite: its running time, and tests that failed only on a slow host](test-suite.md)
 - [Assumptions about the platform](assumptions.md)

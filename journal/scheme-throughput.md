@@ -69,9 +69,6 @@ Profiles before and after, at 15,000 and 24,000/s on shared cores, so the figure
 - **That admission throttled the largest bank.** Its verdicts took 15 s, and still did after they had become free. The metrics showed no limit, and a full share of memory.
 - **That the listed participants' part of the rate should be divided among them.** Reports list the heaviest, so the model's goodput fell to 60 to 75%. It was not committed.
 
-## What remains
+## What remained
 
-- At 60,000/s some events are 9 s late, probably the largest bank's 42,000 per second: a pause of 300 ms makes its stream a replay, which reads 32 pages of 256 events at a time. That was not traced.
-- The slowest payments during both faults were not traced either.
-- A verdict is free only at the node that delivered its request. The Java client sends verdicts to its preferred node.
-- Each node scans all new history for its streams, which is 15 scans per payment here.
+The late events, the slowest payments during both faults, and the scans of each node are the subject of [a later page](scheme-streams-and-faults.md).

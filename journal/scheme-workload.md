@@ -13,7 +13,7 @@ The alternatives in this section were rejected by reasoning, and not built.
   request, notice or event without a lookup, and the decline follows from the checksum. The only state is 20 B per payment: the first due time and delay, which lines
   have arrived with which id and outcome, and the payer's outcome.
 - **A request's size follows from a sequence.** Each block of 55 payments has one request of each size from 1 to 10, in a varying order, so the final check recomputes a payment's bank.
-- **Generators divide the payees' banks.** The payer's side must know the delay that the payee's bank drew, and an endpoint draws it per post, so it cannot be derived from the payment.
+- **Generators divide the payees' banks** ([since replaced](scheme-generators.md)). The payer's side must know the delay that the payee's bank drew, and an endpoint draws it per post, so it cannot be derived from the payment.
 
   | Division | Why not |
   |---|---|
