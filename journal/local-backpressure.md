@@ -19,6 +19,25 @@ The [manual](../docs/internals/admission.md) has the rules. `server.admission`, 
 | Decisions | Two thirds for all of them | A flow like any other: beside 1,000 banks, the largest bank's verdicts would get a thousandth |
 | Small batches that wait for memory | They may hold half of the share, and leave a reserve for decisions | The earlier limit of 64, which broke a promise of 0.4.0 |
 
+## Results
+
+All are single runs without the ahead-of-time cache. Those that wrote a report had no violation. The first table is from `d0db9a9f` on 5 x 3 nodes of an idle 32-core host, with 2 M accounts and warm-ups of only 6 to 12 s. The controller was not run beside them.
+
+| Load | Result |
+|---|---|
+| `noisy-neighbor`, 900,000 writes/s beside 60,000/s | No miss. The others' p99 was 594 ms in the first second, and then 374 to 461 ms. The run was stopped during its checks. |
+| A flood of holds; of decisions | No miss; p99 398; **845 ms**. The latter had 1,104 and 654 ms in its first seconds, and then 315 to 410 ms. |
+| `hot-payer` at 700,000/s | 325,000/s finished |
+| `peak` at 400,000, 1,000,000 and 250,000/s | 322,000/s on cold nodes, **with refusals**, and 397,000/s. The generator fell up to 5.8 s behind, and refusals ended as it caught up. |
+| `scheme` at 100,000/s | 25,000/s at first and 50,000 to 69,000/s later, without a collapse. The generator fell 18 s behind, and the run was stopped during its checks. |
+
+On one host the generator competes with the nodes, so these runs do not show the goodput at twice the capacity.
+
+| 5 x 1 nodes on ten cores of a busy host | Controller | Now |
+|---|---|---|
+| The p99 of 30,000/s beside 400,000 writes/s; what the flood was served | 1,298 ms; 58,000/s | 513 ms; 207,000/s, with an earlier target of 10 ms |
+| 600 shards at 150,000/s, all of which 60 shards finish | Not run | 97,000 and 106,000/s with two generators; no saga outlived 30 s |
+
 ## Wrong guesses
 
 The model is `ClusterModel`: the real windows and queues before one bottleneck of 100,000 writes/s. The runs are single ones on 5 x 1 nodes with 20 shards, which share ten cores of a busy host with the generator.
@@ -47,5 +66,7 @@ The model is `ClusterModel`: the real windows and queues before one bottleneck o
 | A cold cluster at half of its final capacity has no refusal if it starts at | 1/12 of that | 1/6 |
 | The delay of a general overload stays below 150 ms at a capacity of | 8,000/s | 48,000/s, or 160 ms with hundreds of banks. It is about 60 ms plus 480 writes per worker. |
 | A newcomer beside a heavier steady bank | Gets its share | [F540](bugs/F540-overloaded-bank-keeps-small-share.md) |
+
+A flood of entry pages is still queued instead of refused, without slowing the others. A baseline rises by 0.1 ms per second during an overload, and no run lasted long enough to show whether the halving bounds that.
 
 The tests of the reports, of the ignored site and of the links' delay have no successor in the model, because a window sees only its own quorum. `ApplyLagExchangeTest` and the simulator's scenarios cover that.
