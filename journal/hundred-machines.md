@@ -100,3 +100,7 @@ One generator had 3 cores of steal, fell 26 s behind in the overload, and had no
 - **Packets.** A node still sends 10,000 per second, against 4,000 to 7,000 in the small cluster, so the kernel and the tunnel take 1.2 of its 4 cores. The cycles are already 9 ms long there.
 - **Smaller batches.** A saga costs the cycle and the workers 52 us instead of 35, because each node's traffic is divided among 19 peers and 200 shards.
 - **Handovers.** There were 396 in 170 s, and 6 to 15% of the nodes counted as stragglers at any time. Their cost was not measured.
+
+## The target size
+
+4. With local backpressure, what does `scheme` with 3,000 banks reach on 5 x 10 machines of 8 cores, and what happens when a site dies? Can the generators create a billion accounts in minutes? No smaller cluster has the heap for them.
