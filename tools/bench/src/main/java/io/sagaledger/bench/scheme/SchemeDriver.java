@@ -1,4 +1,5 @@
 package io.sagaledger.bench.scheme;
+import io.sagaledger.bench.check.AccountRange;
 
 import io.sagaledger.bench.Scenario;
 import io.sagaledger.bench.check.DeadlineChecker;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the payers, the endpoints and the streams of {@code scheme} to the workers. */
 final class SchemeDriver implements Scenario.Driver {
-    private static final long OPENING_BALANCE = 20_000_000;
+    private static final long MAX_OPENING_BALANCE = 20_000_000;
     private static final long PER_TRANSFER_LIMIT = 100_000;
     private static final long DAILY_LIMIT = 1_000_000_000_000L;
 
@@ -70,7 +71,8 @@ final class SchemeDriver implements Scenario.Driver {
                 accountId,
                 config.currency(),
                 config.getParticipantName(config.population().getAccountBank(accountId)),
-                OPENING_BALANCE,
+                // The total issued in a currency has the same limit as an id.
+                Math.min(MAX_OPENING_BALANCE, AccountRange.MAX_ID / config.group().count() / config.accounts().count()),
                 PER_TRANSFER_LIMIT,
                 DAILY_LIMIT);
     }
