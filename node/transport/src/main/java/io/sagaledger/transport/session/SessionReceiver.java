@@ -34,6 +34,11 @@ public final class SessionReceiver {
     private final boolean wideArea;
     private long streamAckNanos;
     private boolean hasStreamProbe;
+
+    /** Since the last acknowledgement on the stream, and in the interval before it. A busy link stays prompt while its bandwidth falls. */
+    private long streamBytes;
+
+    private long previousStreamBytes;
     private long nextDatagramAckNanos;
     private boolean hasNewStreamPacket;
     private boolean hasNewDatagram;
@@ -54,6 +59,7 @@ public final class SessionReceiver {
     /** Throws MalformedDataException, after which the session is unusable, if {@code packet} cannot be decoded. */
     public void onPacket(Carrier carrier, ByteReader packet) {
         unacknowledgedBytes += packet.getRemaining();
+        streamBytes += carrier == Carrier.STREAM ? packet.getRemaining() : 0;
         if (packet.duplicate().readByte() != PacketType.PARITY) {
             readNumberedPacket(carrier, packet);
             hasNewStreamPacket |= carrier == Carrier.STREAM;
@@ -123,13 +129,15 @@ public final class SessionReceiver {
     }
 
     private void acknowledgeStream(long nowNanos) {
-        boolean prompt = hasStreamProbe || (wideArea && unacknowledgedBytes >= MIN_PROMPT_BYTES);
+        boolean prompt = hasStreamProbe || (wideArea && Math.max(streamBytes, previousStreamBytes) >= MIN_PROMPT_BYTES);
         if (hasNewStreamPacket
                 && (nowNanos - streamAckNanos >= (prompt ? STREAM_ACK_INTERVAL_NANOS : LAZY_ACK_INTERVAL_NANOS)
                         || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {
             streamAckNanos = nowNanos;
             hasStreamProbe = false;
+            previousStreamBytes = streamBytes;
+            streamBytes = 0;
             sendAcknowledgement(Carrier.STREAM, nowNanos);
         }
         hasNewStreamPacket = false;

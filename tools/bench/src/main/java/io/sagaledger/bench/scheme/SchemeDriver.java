@@ -1,7 +1,7 @@
 package io.sagaledger.bench.scheme;
-import io.sagaledger.bench.check.AccountRange;
 
 import io.sagaledger.bench.Scenario;
+import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.check.ExpectedSaga;
 import io.sagaledger.bench.check.ExpiryProbe;
@@ -72,7 +72,11 @@ final class SchemeDriver implements Scenario.Driver {
                 config.currency(),
                 config.getParticipantName(config.population().getAccountBank(accountId)),
                 // The total issued in a currency has the same limit as an id.
-                Math.min(MAX_OPENING_BALANCE, AccountRange.MAX_ID / config.group().count() / config.accounts().count()),
+                Math.min(
+                        MAX_OPENING_BALANCE,
+                        AccountRange.MAX_ID
+                                / config.group().count()
+                                / config.accounts().count()),
                 PER_TRANSFER_LIMIT,
                 DAILY_LIMIT);
     }
