@@ -71,10 +71,11 @@ final class SchemeDriver implements Scenario.Driver {
                 accountId,
                 config.currency(),
                 config.getParticipantName(config.population().getAccountBank(accountId)),
-                // The total issued in a currency has the same limit as an id.
+                // The total issued in a currency has the limit of an id, and beyond half of it shards must borrow.
                 Math.min(
                         MAX_OPENING_BALANCE,
                         AccountRange.MAX_ID
+                                / 4
                                 / config.group().count()
                                 / config.accounts().count()),
                 PER_TRANSFER_LIMIT,
