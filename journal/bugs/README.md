@@ -192,6 +192,10 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F501: A batch of large payouts stalled all payments](F501-batch-of-payouts-stalls-the-cluster.md)
 - [F540: An overloaded bank keeps a small share beside a heavier steady one](F540-overloaded-bank-keeps-small-share.md)
 - [F600: The owner took a channel header for a grant](F600-channel-header-taken-for-a-grant.md)
+- [F620: The operator's retry by `payer_alias` could pay again](F620-operator-retry-by-payer-alias-pays-again.md)
+- [F621: The repetition of a settled pacs.008 was rejected after its debtor's IBAN was created again](F621-paid-retry-is-rejected-after-alias-recreation.md)
+- [F622: A repeated pacs.004 could return its amount twice](F622-repeated-return-pays-twice.md)
+- [F623: A recall could return what a refund under 0.1.0 had returned](F623-recall-ignores-dropped-refund-total.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -123,12 +123,58 @@ class AliasApiTest {
                         .path("field")
                         .asText())
                 .isEqualTo("transaction_id");
+        assertThat(bank.getResult("POST /v1/transfers", null, payment.formatted("tx-4", 1))
+                        .path("payer")
+                        .asLong())
+                .isEqualTo(43_072);
+        assertThat(client.getAccount(43_080).join().balance()).isEqualTo(1_013);
+    }
+
+    @Test
+    void answersARetryThatTheNewAccountOfThePayersAliasRefuses() throws Exception {
+        ApiCaller bank = createBank("alias-recreating", 43_090);
+        client.createAccount(new NewAccount(43_092, "CHF", "alias-recreating", 0, null))
+                .join();
+        String alias = "'type': 'email', 'value': 'recreated@example.com'";
+        String payment = "{'transaction_id': '%%s', 'payer_alias': {%s}, 'payee': 43091, 'amount': 5, 'currency': '%s'}"
+                .formatted(alias, CURRENCY);
+        bank.getResult("POST /v1/aliases", null, "{%s, 'account': 43090}".formatted(alias));
+        JsonNode original = bank.getResult("POST /v1/transfers", null, payment.formatted("tx-1"));
+
+        // The first account is the payee, and the second has another currency.
+        for (long account : List.of(43_091L, 43_092L)) {
+            bank.getResult("POST /v1/aliases/delete", "delete-" + account, "{%s}".formatted(alias));
+            bank.getResult("POST /v1/aliases", "create-" + account, "{%s, 'account': %d}".formatted(alias, account));
+
+            assertThat(bank.getBody("POST /v1/transfers", null, payment.formatted("tx-1")))
+                    .isEqualTo(original);
+            assertThat(bank.getErrorCode("POST /v1/transfers", null, payment.formatted("tx-2")))
+                    .isEqualTo("invalid_request");
+        }
+    }
+
+    @Test
+    void paysTheOperatorsRetryOnceAfterThePayersAliasHasMovedToAParticipant() throws Exception {
+        createBank("alias-adopting", 43_100);
+        client.createAccount(new NewAccount(43_102, CURRENCY, 1_000)).join();
+        Alias.Name name = Alias.Name.ofEmail("adopted@example.com");
+        String payment =
+                "{'transaction_id': '%s', 'payer_alias': {'type': 'email', 'value': 'adopted@example.com'}, 'payee': 43101, 'amount': 5}";
+        client.createAlias(name, 43_102).join();
+        JsonNode original = operator.getResult("POST /v1/transfers", null, payment.formatted("adopted-1"));
         assertThat(
                         runCommand(
                                 0,
-                                "transfer create --transaction-id tx-4 --payer-alias iban:fr1420041010050500013m02606 --payee 43080 --amount 1"))
-                .contains("43072");
-        assertThat(client.getAccount(43_080).join().balance()).isEqualTo(1_013);
+                                "transfer create --transaction-id adopted-3 --payer-alias email:Adopted@example.com --payee 43101 --amount 1"))
+                .contains("43102");
+
+        client.updateAlias(name, 43_100).join();
+
+        assertThat(operator.getResult("POST /v1/transfers", null, payment.formatted("adopted-1")))
+                .isEqualTo(original);
+        assertThat(operator.getErrorCode("POST /v1/transfers", null, payment.formatted("adopted-2")))
+                .isEqualTo("alias_not_found");
+        assertThat(client.getAccount(43_101).join().balance()).isEqualTo(1_006);
     }
 
     @Test

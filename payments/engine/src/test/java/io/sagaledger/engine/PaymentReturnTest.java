@@ -1,6 +1,8 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,24 @@ class PaymentReturnTest {
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void returnsOnceIfARecallOpensDuringThePause(int requestCount) {
         TestRouteCall paused = startReturn(requestCount);
+
+        fixture.openRecall("recall");
+        startReturn(0).awaitResult();
+        paused.awaitResult();
+
+        fixture.assertReturnedAmount(RETURNED_AMOUNT);
+    }
+
+    /** The refund total is the same before and after the pause. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void returnsOnceIfAnEqualRefundIsCompensatedDuringThePause(int requestCount) {
+        TestCluster cluster = fixture.cluster;
+        cluster.submitRequest(cluster.createRefund("compensated", fixture.original, RETURNED_AMOUNT));
+        cluster.submitRequest(new UpdateAccount(TestCluster.PAYER, AccountStatus.CLOSED, null));
+        TestRouteCall paused = startReturn(requestCount);
+        cluster.submitRequest(new UpdateAccount(TestCluster.PAYER, AccountStatus.OPEN, null));
+        fixture.assertReturnedAmount(0);
 
         fixture.openRecall("recall");
         startReturn(0).awaitResult();

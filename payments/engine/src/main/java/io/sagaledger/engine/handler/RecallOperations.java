@@ -8,6 +8,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.CheckRecallStep;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.OutcomeNotices;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IsoData;
@@ -99,6 +100,14 @@ final class RecallOperations {
         }
         if (!state.refunds.isTotalKnown(request)) {
             return SagaStarter.OUTDATED_REFUND_TOTAL;
+        }
+        if (request.storedTotal().payer() == 0
+                && state.level1Keys.mayHaveLastedUntil(
+                        RefundCounters.computeLevel1DropMillis(request.originalFinishedAtMillis()))) {
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "transfer id=%s cannot be recalled, because release 0.1.0 may have dropped the total of its refunds"
+                            .formatted(originalId));
         }
         return state.refunds.getRefundableAmount(request) > 0
                 ? null

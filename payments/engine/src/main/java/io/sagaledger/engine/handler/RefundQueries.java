@@ -6,6 +6,7 @@ import io.sagaledger.engine.history.RefundTotalRecord;
 import io.sagaledger.engine.history.TimeSearch;
 import io.sagaledger.engine.reconciliation.RefundOriginals;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -31,7 +32,7 @@ final class RefundQueries {
         return new ApplyResult.GenerationRead(
                 generations -> request.reconciledGeneration() < generations.getGeneration(state.context.getShard())
                         ? new ApplyResult.Ready(RefundOriginals.RECONCILIATION_IN_PROGRESS)
-                        : readTotal(request.original(), request.creditedAtMillis(), generations));
+                        : readTotal(request.original(), request.creditedAtMillis(), generations, false));
     }
 
     ApplyResult getRefundedAmount(Caller caller, GetRefundedAmount request) {
@@ -39,7 +40,9 @@ final class RefundQueries {
             RefundTotalRecord total = state.refunds.findTotal(request.original());
             if (total == null) {
                 // A counter leaves memory only while it has no refund in flight.
-                return readTotal(request.original(), request.creditedAtMillis(), generations);
+                boolean mayBeDropped = state.level1Keys.mayHaveLastedUntil(
+                        RefundCounters.computeLevel1DropMillis(request.creditedAtMillis()));
+                return readTotal(request.original(), request.creditedAtMillis(), generations, mayBeDropped);
             }
             long completedAmount = total.amount() - state.refunds.getInFlightAmount(request.original());
             return new ApplyResult.Ready(
@@ -59,7 +62,9 @@ final class RefundQueries {
         return spansRecovery ? Long.MIN_VALUE : state.losses.findEarliestMillis(minMillis, minMillis);
     }
 
-    private ApplyResult readTotal(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {
+    /** With {@code mayBeDropped}, a missing total is unknown instead of 0. */
+    private ApplyResult readTotal(
+            TransferId original, long creditedAtMillis, ReconciledGenerations generations, boolean mayBeDropped) {
         long version = state.refunds.getVersion();
         RefundTotalRecord inMemory = state.refunds.findTotal(original);
         if (inMemory != null) {
@@ -74,7 +79,7 @@ final class RefundQueries {
             }
             // A total is written after its counter was idle, and so is later than the credit. Retention may have
             // deleted it.
-            boolean complete = TimeSearch.isRetainedFrom(history, creditedAtMillis + 1);
+            boolean complete = !mayBeDropped && TimeSearch.isRetainedFrom(history, creditedAtMillis + 1);
             return new ApplyResult.Ready(
                     complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
         });

@@ -232,9 +232,7 @@ final class SagaStarter {
             return false;
         }
         Saga recall = state.sagas.findOpenRecall(state.refunds.getKey(request.original()));
-        long storedAmount = request.storedTotal().amount();
-        return (recall != null && recall.getState() == TransferState.HELD)
-                || state.refunds.getTotal(request.original(), storedAmount) != storedAmount;
+        return (recall != null && recall.getState() == TransferState.HELD) || state.refunds.isUsedSinceRead(request);
     }
 
     /**

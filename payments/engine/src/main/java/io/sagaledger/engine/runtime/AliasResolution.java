@@ -38,9 +38,14 @@ final class AliasResolution {
     private static final Response.Problem PAYER_NOT_FOUND = new Response.Problem(
             ErrorCode.ALIAS_NOT_FOUND, "payer_alias names no account of the caller", Field.PAYER_ALIAS.getName());
 
+    private static final Response.Problem OPERATOR_PAYER_NOT_FOUND = new Response.Problem(
+            ErrorCode.ALIAS_NOT_FOUND,
+            "payer_alias names no account without a participant. For a participant's account, use its token or payer.",
+            Field.PAYER_ALIAS.getName());
+
     private static final Response.Problem UNKNOWN_ORIGINAL = new Response.Problem(
             ErrorCode.OUTCOME_UNKNOWN,
-            "Another account has used this transaction_id, and its transfer could not be read. Retry the request.");
+            "Another account may have used this transaction_id, and its transfer could not be read. Retry the request.");
 
     private final CreateTransfer transfer;
     private final PartyAliases aliases;
@@ -72,7 +77,7 @@ final class AliasResolution {
     private void readAlias(AliasHash alias, boolean isPayer, boolean confirmed) {
         call.submitRequest(new ResolveAlias(alias, confirmed, rejectionCount > 1), response -> {
             Response.AliasAttestation attestation = response instanceof Response.AliasAttestation result
-                            && (!isPayer || call.getPrincipal().canAccess(result.participantId()))
+                            && (!isPayer || result.participantId() == getPayerParticipantId())
                     ? result
                     : Response.AliasAttestation.NONE;
             if (!attestation.isPresent() && !confirmed && !response.isProblem()) {
@@ -92,14 +97,22 @@ final class AliasResolution {
         });
     }
 
+    /** Transaction ids are per participant. The caller fixes it, even the operator, because an alias can move to another one before a retry. */
+    private int getPayerParticipantId() {
+        return call.getPrincipal().participantId();
+    }
+
     private void onAliasesRead() {
         if (failure != null) {
             call.sendResponse(failure);
         } else if (aliases.payer() != null && !payer.isPresent()) {
-            followClaim(call.getPrincipal().participantId(), true, () -> call.sendResponse(PAYER_NOT_FOUND));
+            followClaim(
+                    true,
+                    () -> call.sendResponse(
+                            call.getPrincipal().isOperator() ? OPERATOR_PAYER_NOT_FOUND : PAYER_NOT_FOUND));
         } else if (payer.recentlyMoved()) {
             // This only keeps a retry from leaving a declined duplicate on the new account.
-            followClaim(payer.participantId(), false, this::submitTransfer);
+            followClaim(false, this::submitTransfer);
         } else {
             submitTransfer();
         }
@@ -112,10 +125,9 @@ final class AliasResolution {
                 rejectionCount++;
                 resolveAliases();
             } else if (response instanceof Response.Transfer declined && mayRetryOtherPayer(declined)) {
-                followClaim(
-                        payer.participantId(),
-                        declined.reason() == Reason.DUPLICATE_TRANSACTION,
-                        () -> call.sendResponse(declined));
+                followClaim(declined.reason() == Reason.DUPLICATE_TRANSACTION, () -> call.sendResponse(declined));
+            } else if (response instanceof Response.Problem refusal && mayRetryOtherPayer(refusal)) {
+                followClaim(true, () -> call.sendResponse(refusal));
             } else {
                 call.sendResponse(response);
             }
@@ -129,11 +141,21 @@ final class AliasResolution {
                         || result.attributes().isUnclaimed());
     }
 
+    /** The alias's present account can refuse a retry of what its previous account has paid. A client repeats a request after a temporary error. */
+    private boolean mayRetryOtherPayer(Response.Problem refusal) {
+        return aliases.payer() != null
+                && switch (refusal.code()) {
+                    case OVERLOADED, QUOTA_EXCEEDED, CAPACITY_EXCEEDED, NO_QUORUM, OUTCOME_UNKNOWN -> false;
+                    default -> true;
+                };
+    }
+
     /**
      * Submits the request as a retry to the account that holds its transaction id, if the payer's alias named that account before. Otherwise it
      * runs {@code alternative}.
      */
-    private void followClaim(int participantId, boolean confirmed, Runnable alternative) {
+    private void followClaim(boolean confirmed, Runnable alternative) {
+        int participantId = getPayerParticipantId();
         new TransactionLookup(
                         (read, callback) -> call.submitRequest(read, response -> callback.accept((Response) response)),
                         participantId,

@@ -18,6 +18,11 @@ public final class Level1Keys {
         return lastSequence > 0 && (inFlightCount > 0 || lastEndMillis >= keyCutoffMillis);
     }
 
+    /** Returns whether level 1 created a transfer on this shard, and can have lasted until {@code timeMillis}. */
+    public boolean mayHaveLastedUntil(long timeMillis) {
+        return lastSequence > 0 && lastEndMillis >= timeMillis;
+    }
+
     /** Returns whether level 1 created the transfer with {@code sequence}. */
     public boolean containsSequence(long sequence) {
         return sequence <= lastSequence;

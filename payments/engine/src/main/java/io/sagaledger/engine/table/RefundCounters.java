@@ -99,6 +99,11 @@ public final class RefundCounters {
         return context.getTimeMillis() < refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS;
     }
 
+    /** Returns the time from which level 1 dropped the counter of an original, without a record in the history. */
+    public static long computeLevel1DropMillis(long originalFinishedAtMillis) {
+        return originalFinishedAtMillis + REFUND_WINDOW_MILLIS + LEVEL_1_RETRY_PERIOD_MILLIS;
+    }
+
     /** Returns null if the counter of {@code original} is not in memory. */
     public @Nullable RefundTotalRecord findTotal(TransferId original) {
         Row counter = counters.findRow(getKey(original));
@@ -110,6 +115,13 @@ public final class RefundCounters {
         long readVersion = refund.storedTotal().version();
         return readVersion >= evictedVersion
                 || (readVersion >= generationVersion && findTotal(refund.original()) != null);
+    }
+
+    /** Returns whether the counter was used after {@code refund} read its known total. A compensation can have restored the amount. */
+    public boolean isUsedSinceRead(ReturnRequest refund) {
+        Row counter = counters.findRow(getKey(refund.original()));
+        return counter != null
+                && counter.get(LAST_USE_VERSION) > refund.storedTotal().version();
     }
 
     /** Returns the total of the refunds of {@code original}, which is {@code storedAmount} unless its counter is in memory. */
@@ -148,7 +160,7 @@ public final class RefundCounters {
             expiries.add(
                     slot,
                     context.isLevel1()
-                            ? originalFinishedAtMillis + REFUND_WINDOW_MILLIS + LEVEL_1_RETRY_PERIOD_MILLIS
+                            ? computeLevel1DropMillis(originalFinishedAtMillis)
                             : context.getTimeMillis() + IDLE_TIMEOUT_MILLIS);
         }
         Row counter = counters.findOrInsert(key);
