@@ -196,6 +196,8 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F621: The repetition of a settled pacs.008 was rejected after its debtor's IBAN was created again](F621-paid-retry-is-rejected-after-alias-recreation.md)
 - [F622: A repeated pacs.004 could return its amount twice](F622-repeated-return-pays-twice.md)
 - [F623: A recall could return what a refund under 0.1.0 had returned](F623-recall-ignores-dropped-refund-total.md)
+- [F624: A repeated camt.029 rejects a later recall](F624-repeated-rejection-ends-later-recall.md)
+- [F625: A pacs.002 decides a payment although its `OrgnlTxId` names another](F625-verdict-ignores-contradicting-txid.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

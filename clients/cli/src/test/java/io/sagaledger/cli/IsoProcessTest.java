@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.IsoOptions;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Two banks exchange ISO 20022 payments through real nodes. */
 @Timeout(180)
@@ -88,6 +91,20 @@ class IsoProcessTest {
         assertThat(listTexts(north.sendMessage(message), "TxSts")).containsExactly("ACSC");
         assertThat(north.getBalanceChange()).isEqualTo(-1_250);
         assertThat(south.getBalanceChange()).isEqualTo(1_250);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F625", withExceptions = MultipleFailuresError.class)
+    void refusesAVerdictWhoseTxIdContradictsItsClearingReference() throws Exception {
+        north.sendMessage(formatCreditTransfers(north.formatTransfer("T1", "1", south)));
+        Message request = south.takeMessage(Message.Type.APPROVE_CREDIT);
+
+        String answer = south.sendMessage(
+                formatStatusReport("<TxInfAndSts><OrgnlTxId>T2</OrgnlTxId>%s<ClrSysRef>%s</ClrSysRef></TxInfAndSts>"
+                        .formatted(APPROVAL, request.transferId())));
+
+        assertThat(listTexts(answer, "TxSts")).hasSize(1);
+        assertAll(() -> assertThat(listTexts(answer, "Cd")).containsExactly("AG09"));
     }
 
     @Test

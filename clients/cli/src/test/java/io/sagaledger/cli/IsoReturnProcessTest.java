@@ -4,6 +4,7 @@ import static io.sagaledger.cli.IsoTestBank.formatAgent;
 import static io.sagaledger.cli.IsoTestBank.formatMessage;
 import static io.sagaledger.cli.IsoTestBank.listTexts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.IsoOptions;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** North has paid South 10.00 as {@code T1}. They exchange recalls and returns of that payment through real nodes. */
 @Timeout(120)
@@ -137,6 +140,21 @@ class IsoReturnProcessTest {
                         .map(name -> listTexts(resolution, name).getFirst()))
                 .containsExactly("T1", "RJCR", "LEGL");
         assertThat(south.getBalanceChange()).isEqualTo(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F624", withExceptions = MultipleFailuresError.class)
+    void leavesALaterRecallOpenWhenAnEarlierRejectionIsRepeated() {
+        north.sendMessage(formatRecall("C1"));
+        south.sendMessage(formatRejection());
+        String recallId =
+                listTexts(north.sendMessage(formatRecall("C2")), "ClrSysRef").getFirst();
+        assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.HELD);
+
+        south.sendMessage(formatRejection());
+
+        Transfer recall = north.client.getTransfer(recallId).join();
+        assertAll(() -> assertThat(recall.state()).isEqualTo(Transfer.State.HELD));
     }
 
     @Test
