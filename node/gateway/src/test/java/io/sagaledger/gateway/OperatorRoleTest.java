@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.OperatorRole;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.settings.GetSettings;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -89,6 +92,16 @@ class OperatorRoleTest extends GatewayTestBase {
     }
 
     @Test
+    void permitsAnAliasLookupToAViewer() throws Exception {
+        backend.override = request ->
+                request instanceof GetAlias ? new Response.Problem(ErrorCode.ALIAS_NOT_FOUND, "no such alias") : null;
+
+        assertThat(sendRequest("viewer", "POST /v1/aliases/lookup", "{'type':'email','value':'a@example.com'}")
+                        .status())
+                .isEqualTo(404);
+    }
+
+    @Test
     void refusesARequestWhoseBodyArrivesAfterTheRevocation() throws Exception {
         try (Socket socket = sendRaw(
                 "POST /echo/plain HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer admin\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")) {
@@ -126,7 +139,7 @@ class OperatorRoleTest extends GatewayTestBase {
 
     private static boolean isWrite(Operation operation) {
         return operation.spec().workClass().isWrite()
-                || !operation.route().getMethod().equals("GET");
+                || !(operation.route().getMethod().equals("GET") || operation.hasType(GetAlias.class));
     }
 
     private static String formatRoute(Operation operation) {

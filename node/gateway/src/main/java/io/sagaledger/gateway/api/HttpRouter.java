@@ -3,6 +3,7 @@ package io.sagaledger.gateway.api;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.gateway.Access;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.FlushQueue;
@@ -43,10 +44,14 @@ public final class HttpRouter implements RequestHandler {
         responder = context.responder();
         List<Route> routes = new ArrayList<>();
         for (Operation operation : Operation.ALL) {
-            routes.add(Route.of(
+            // A read uses POST if its input must stay out of the URL.
+            boolean write = !operation.route().getMethod().equals("GET")
+                    && operation.spec().workClass() != WorkClass.READ;
+            routes.add(new Route(
                     operation.route().getMethod(),
-                    operation.route().getPathPattern(),
+                    Route.splitPath(operation.route().getPathPattern()),
                     operation.getAccess(),
+                    write,
                     new OperationEndpoint(context, operation)::serveRequest));
         }
         // Each line is authorized separately.
