@@ -6,6 +6,7 @@ import io.sagaledger.approval.Decision;
 import io.sagaledger.bench.metrics.ViolationLog;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class InstantApprovals implements ApprovalPolicy {
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final List<ApprovalRequest.Type> TYPES_PER_TRANSFER = List.of(ApprovalRequest.Type.APPROVE, ApprovalRequest.Type.APPROVE_CREDIT, ApprovalRequest.Type.CREDITED);
 
     private final Map<ApprovalRequest.Type, LongAdder> callCounts = new EnumMap<>(ApprovalRequest.Type.class);
 
@@ -40,12 +42,13 @@ final class InstantApprovals implements ApprovalPolicy {
         while (getCounter(ApprovalRequest.Type.CREDITED).sum() < completedCount && System.nanoTime() < deadlineNanos) {
             Thread.sleep(POLL_INTERVAL);
         }
-        callCounts.forEach((type, count) -> {
-            if (type != ApprovalRequest.Type.CANCEL && count.sum() < completedCount) {
+        for (ApprovalRequest.Type type : TYPES_PER_TRANSFER) {
+            long callCount = getCounter(type).sum();
+            if (callCount < completedCount) {
                 violationLog.addViolation("%d transfers completed, but the endpoints got %d calls with type=%s"
-                        .formatted(completedCount, count.sum(), type));
+                        .formatted(completedCount, callCount, type));
             }
-        });
+        }
     }
 
     private LongAdder getCounter(ApprovalRequest.Type type) {
