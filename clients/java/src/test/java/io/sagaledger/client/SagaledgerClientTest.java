@@ -169,7 +169,9 @@ class SagaledgerClientTest {
                 .lines()
                 .filter(line -> !line.isBlank())
                 .toList();
-        receivedBatches.add(lines);
+        if (!lines.isEmpty()) {
+            receivedBatches.add(lines);
+        }
         StringBuilder results = new StringBuilder();
         for (int index = lines.size() - 1; index >= 0; index--) {
             int status = scriptedStatuses.isEmpty() ? 200 : scriptedStatuses.remove();

@@ -78,7 +78,10 @@ class NodeTest {
         HttpServer endpoint = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         CountDownLatch posted = new CountDownLatch(1);
         endpoint.createContext("/", exchange -> {
-            posted.countDown();
+            // The cancel notice of the previous invocation's transfer can arrive first.
+            if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("\"type\":\"approve\"")) {
+                posted.countDown();
+            }
             exchange.sendResponseHeaders(204, -1);
             exchange.close();
         });
