@@ -107,7 +107,10 @@ class ForcedRecoveryTest {
                         .get("balance")
                         .asLong())
                 .isEqualTo(900);
-        assertThat(report).contains("limit and change of an alias that they made since 20", "old: [%s]".formatted(revokedToken.get("id")));
+        assertThat(report)
+                .contains(
+                        "limit and change of an alias that they made since 20",
+                        "old: [%s]".formatted(revokedToken.get("id")));
         for (String node : List.of("s1n1", "s2n1")) {
             List<Path> setAside = listSetAsideDirectories(node);
             assertThat(setAside)

@@ -79,7 +79,8 @@ class NodeTest {
         CountDownLatch posted = new CountDownLatch(1);
         endpoint.createContext("/", exchange -> {
             // The cancel notice of the previous invocation's transfer can arrive first.
-            if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("\"type\":\"approve\"")) {
+            if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+                    .contains("\"type\":\"approve\"")) {
                 posted.countDown();
             }
             exchange.sendResponseHeaders(204, -1);

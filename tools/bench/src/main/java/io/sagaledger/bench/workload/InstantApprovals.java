@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 final class InstantApprovals implements ApprovalPolicy {
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    private static final List<ApprovalRequest.Type> TYPES_PER_TRANSFER = List.of(ApprovalRequest.Type.APPROVE, ApprovalRequest.Type.APPROVE_CREDIT, ApprovalRequest.Type.CREDITED);
+    private static final List<ApprovalRequest.Type> TYPES_PER_TRANSFER =
+            List.of(ApprovalRequest.Type.APPROVE, ApprovalRequest.Type.APPROVE_CREDIT, ApprovalRequest.Type.CREDITED);
 
     private final Map<ApprovalRequest.Type, LongAdder> callCounts = new EnumMap<>(ApprovalRequest.Type.class);
 

@@ -99,7 +99,8 @@ final class FencingCheck implements Check {
                     List<ApprovalCall> calls =
                             callsByEpoch.getOrDefault(new TransferEpoch(transfer.id(), step.epoch()), List.of());
                     violations.requireThat(
-                            hasVerdict(history, transfer, approval, step.epoch(), calls),
+                            hasVerdict(history, transfer, approval, step.epoch(), calls)
+                                    || OfflineDeclines.isJustified(history, transfer, step),
                             "the %s step matches no verdict of its epoch".formatted(approval.name()),
                             transfer,
                             calls);

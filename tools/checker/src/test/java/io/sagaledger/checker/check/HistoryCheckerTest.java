@@ -283,6 +283,49 @@ class HistoryCheckerTest {
         assertViolation("API: the payee's participant was asked but not told");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "AB08, true, 12, 0, false",
+        "AB08, true, 12, 12, false",
+        "AB08, true, 13, 11, true",
+        "AB08, true, 16, 13, false",
+        "AB08, false, 12, 0, true",
+        "AC04, true, 12, 0, true"
+    })
+    void acceptsAnOfflineDeclineOnlyAfterAFaultAndNoNewRequest(
+            String reasonCode, boolean hasFault, long declineSecond, long callSecond, boolean expectsViolation) {
+        // The transfer starts at second 10, which is the earliest time at which its request can be sent.
+        Transfer base = ForgedHistory.createTransfer("t1", "compensated", declineSecond, "hold", "payee_approve");
+        history = new ForgedHistory(new Transfer(
+                base.id(),
+                base.kind(),
+                base.key(),
+                base.payer(),
+                base.payee(),
+                base.amount(),
+                0,
+                base.state(),
+                0,
+                "payee_declined",
+                base.deadline(),
+                null,
+                base.steps(),
+                null,
+                0,
+                null,
+                false,
+                reasonCode,
+                null));
+        if (hasFault) {
+            history.addFault(1, 5, true);
+        }
+        history.events.add(
+                new ApprovalCall(callSecond * Micros.PER_SECOND, "approve", "t1", 2, "s3", true, "approved"));
+
+        assertThat(history.formatViolations().contains("P7: the payee_approve step matches no verdict"))
+                .isEqualTo(expectsViolation);
+    }
+
     @Test
     void detectsSecondTransferForKey() {
         addResponse(REQUEST, ForgedHistory.createTransfer("t2", "completed", 10, "hold"));
