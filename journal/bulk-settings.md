@@ -21,8 +21,8 @@ updates that have waited through a loss of the quorum refused the remaining 3,61
 | A longer deadline | Not built. The deadline is what keeps a delayed update from undoing a later one. |
 | One confirmation per entry instead of per change | Not built. It would save less than half, and any fixed cost fails at some load. |
 | A fixed window | Not built. 16 changes per round trip of 0.4 s need 250 s for 10,000, and 2,048 need 6 s of CPU within the deadline. |
-| A window that grows by 1 after a change below 1 s, and shrinks by 1 otherwise | In the model of `SettingsWindowTest` it oscillated: 68 s for work that takes 50 s. It was not committed. |
-| A window from Little's law: the count at a change's start, times 1 s, divided by its latency | Chosen (`SettingsWindow`). It passes the same model's limit of 60 s. |
+| A window that grows by 1 after a change below 1 s, and shrinks by 1 otherwise | In the model of `UpdateWindowTest` it oscillated: 68 s for work that takes 50 s. It was not committed. |
+| A window from Little's law: the count at a change's start, times 1 s, divided by its latency | Chosen (`UpdateWindow`). It passes the same model's limit of 60 s. |
 
 The window belongs to the node, because the Java client sends many batches at once. Each batch may always have one change in progress, so a suspension does not wait for a bulk.
 

@@ -16,7 +16,7 @@ import io.sagaledger.gateway.operation.OperationSource;
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.RequestSubmitter;
 import io.sagaledger.gateway.operation.RetryingSubmitter;
-import io.sagaledger.gateway.operation.SettingsWindow;
+import io.sagaledger.gateway.operation.UpdateWindow;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.Principal;
@@ -73,8 +73,8 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     private long lineCount;
     private long resultCount;
-    /** The outstanding lines that change the settings, by index. */
-    private final Map<Long, SettingsWindow.Start> settingsChanges = new HashMap<>();
+    /** The outstanding lines that count in an {@link UpdateWindow}, by index. */
+    private final Map<Long, UpdateWindow.Start> updateStarts = new HashMap<>();
 
     private long orphanedBytes;
     private boolean requestEnded;
@@ -341,29 +341,35 @@ final class BatchStream implements ExchangeListener, OperationSource {
             return false;
         }
         // One change always passes, so that a bulk of them cannot delay a suspension in another batch.
-        if (operation.changesSettings()
-                && !context.gateway().settingsWindow().hasRoom(System.nanoTime())
-                && !settingsChanges.isEmpty()) {
+        UpdateWindow window = selectUpdateWindow(operation);
+        if (window != null && !window.hasRoom(System.nanoTime()) && !updateStarts.isEmpty()) {
             return false;
         }
-        return tryExecuteOperation(operation, fields);
+        return tryExecuteOperation(operation, fields, window);
     }
 
-    private boolean tryExecuteOperation(Operation operation, Fields fields) {
+    private @Nullable UpdateWindow selectUpdateWindow(Operation operation) {
+        if (operation.changesSettings()) {
+            return context.gateway().settingsWindow();
+        }
+        return source == RequestSource.FILE && operation.isFenced() ? queue.getFileUpdateWindow() : null;
+    }
+
+    private boolean tryExecuteOperation(Operation operation, Fields fields, @Nullable UpdateWindow window) {
         long resultBytes = requiredBytes;
         if (!reservation.tryReserve(resultBytes)) {
             return false;
         }
 
-        if (operation.changesSettings()) {
-            settingsChanges.put(lineCount, context.gateway().settingsWindow().recordStart(System.nanoTime()));
+        if (window != null) {
+            updateStarts.put(lineCount, window.recordStart(System.nanoTime()));
         }
         try {
             context.executor().executeOperation(this, operation, fields, lineCount, resultBytes);
         } catch (RuntimeException exception) {
-            if (operation.changesSettings()) {
-                settingsChanges.remove(lineCount);
-                context.gateway().settingsWindow().cancelStart();
+            if (window != null) {
+                updateStarts.remove(lineCount);
+                window.cancelStart();
             }
             reservation.releaseBytes(resultBytes);
             throw exception;
@@ -400,9 +406,9 @@ final class BatchStream implements ExchangeListener, OperationSource {
 
     @Override
     public void onResult(long index, long reservedBytes, Result result) {
-        SettingsWindow.Start settingsChange = settingsChanges.isEmpty() ? null : settingsChanges.remove(index);
-        if (settingsChange != null) {
-            context.gateway().settingsWindow().recordEnd(settingsChange, System.nanoTime());
+        UpdateWindow.Start updateStart = updateStarts.isEmpty() ? null : updateStarts.remove(index);
+        if (updateStart != null) {
+            updateStart.window().recordEnd(updateStart, System.nanoTime());
         }
         endedLines.addOperation(reservedBytes);
         sendResult(index, result);

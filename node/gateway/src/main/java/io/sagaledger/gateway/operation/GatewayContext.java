@@ -11,11 +11,12 @@ public record GatewayContext(
         SettingsCache settings,
         ParticipantQueues queues,
         GatewayMetrics metrics,
-        SettingsWindow settingsWindow) {
+        UpdateWindow settingsWindow) {
     public static GatewayContext create(GatewayConfig config, Backend backend, IntSupplier connectionCount) {
         ParticipantQueues queues = new ParticipantQueues(config.limits(), backend::getNanoTime);
         GatewayMetrics metrics =
                 new GatewayMetrics(connectionCount, queues::getOutstandingCount, config.memoryBudget());
-        return new GatewayContext(config, backend, new SettingsCache(backend), queues, metrics, new SettingsWindow());
+        return new GatewayContext(
+                config, backend, new SettingsCache(backend), queues, metrics, UpdateWindow.createForSettings());
     }
 }

@@ -52,6 +52,7 @@ public final class ParticipantQueue {
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicLong waitingBatchBytes = new AtomicLong();
     private final AtomicInteger operationCount = new AtomicInteger();
+    private final UpdateWindow fileUpdateWindow = UpdateWindow.createForShardUpdates();
     private final ParticipantQueues node;
     private final long nanosPerOperation;
 
@@ -175,6 +176,11 @@ public final class ParticipantQueue {
 
     public int getOutstandingCount() {
         return operationCount.get();
+    }
+
+    /** Returns the window for the updates of accounts and aliases in the participant's large batches. */
+    public UpdateWindow getFileUpdateWindow() {
+        return fileUpdateWindow;
     }
 
     /** Counts the memory of batches that wait for more of it. */

@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SettingsWindowTest {
+class UpdateWindowTest {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int CHANGE_COUNT = 10_000;
 
-    private record Change(SettingsWindow.Start start, long endNanos) {}
+    private record Change(UpdateWindow.Start start, long endNanos) {}
 
-    private final SettingsWindow window = new SettingsWindow();
+    private final UpdateWindow window = UpdateWindow.createForSettings();
     private long nowNanos;
 
     @ParameterizedTest
