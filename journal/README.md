@@ -176,3 +176,4 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The test suite: its running time, and tests that failed only on a slow host](test-suite.md)
 - [Assumptions about the platform](assumptions.md)
 - [Design review](design-review.md)
+- [Review of the tests that changed with local backpressure and recalls](test-review-5.md)

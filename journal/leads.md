@@ -66,8 +66,7 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 
 ## Weak checks
 
-- **Simulator seed 7000327 fails on `1a2cae8b`** with `SETTINGS_ENFORCED`: a saga is `approving` after the operator's freeze. A response showed it `crediting` 20 ms before the freeze's response, the operator reopened the account, and then its
-  credit approval began, which the guarantees allow. `AccountRuleChecker` excuses that only if `crediting` was seen before the freeze was *submitted*. So it is probably a false alarm, but the log's order was not inspected, and the check is unchanged.
+- Two simulator seeds raise [false alarms](test-review-5.md#two-seeds), whose causes remain: `AccountRuleChecker` needs a response that shows `crediting` before a freeze is submitted, and `ForcedRecoveryPhase` can add a third wrong clock.
 - `verify` checks nothing for P11, and `verify --cluster` nothing for P12. Its `AccountRuleCheck` can raise a false alarm if no response showed a saga `crediting` before a freeze.
 - P12's check skips every request that started before the recovery from the last fault of several sites, even if only the later fault failed it.
 - The simulator has no restore from a backup, so no attestation crosses one there. Its random runs miss [two rules of irrevocable credits](credit-checks.md#mutations).

@@ -56,7 +56,7 @@ The model is `ClusterModel`: the real windows and queues before one bottleneck o
 
 ## What it costs
 
-`OverloadModelTest` has the controller's tests. Its model has real windows, which the former one only assumed, and twice the capacity. These bounds are weaker:
+`OverloadModelTest` has the controller's tests. Its model has real windows, which the former one only assumed, and twice the capacity. These bounds are weaker, and `OverloadBoundsTest` keeps the former ones ([F660](bugs/F660-overload-bounds-of-0.4.0.md)):
 
 | Behavior in the model | Controller | Now |
 |---|---|---|

@@ -20,7 +20,7 @@ The limit still starts if retries raise the rate by 40%, or if the lost site ser
 
 ## Tests
 
-`AdmissionControllerTest.refusesNothingOfASteadyLargeBankDuringTheBacklogOfATakeover` failed without the fix. `limitsAFloodThatStartsDuringATakeover` covers the side effect.
+`OverloadModelTest.refusesNothingOfASteadyLargeBankDuringTheBacklogOfATakeover` failed without the fix. `limitsAFloodThatStartsDuringATakeover` covers the side effect.
 
 One run of `noisy-neighbor` with the fix had 4,000/s from one bank and 400/s from the others, and killed a site after 90 s. The others had no miss, and the large bank had 2,260 in 110 s. The host had 3.3 cores of steal and other
 busy processes, which start the limit too, and the report does not date those misses. So the run shows neither the bug nor the fix.

@@ -10,4 +10,4 @@ Suspected by a model from reading the code, and confirmed by a test of the gatew
 
 **Cost.** Such an update is parsed twice, and also when it is refused.
 
-**Test.** `BatchTest.admitsAFreezeOrClosureBeforeNewWritesInAnOverload`.
+**Test.** `BatchTest.submitsAFreezeOrClosureAsADecision`, and `FairQueueTest.admitsADecisionBeforeTheRefusedNewWritesOfItsParticipant` for the shard.

@@ -20,4 +20,4 @@ A write that is heavier than the window still fills it until it is applied, so t
 
 ## Tests
 
-`AdmissionQueueTest.admitsEqualWeightsOfParticipantsWhoseWritesDifferInWeight` and `keepsTheChargeOfAParticipantThatQueuesOneHeavyWriteAtATime`.
+`FairQueueTest.admitsEqualWeightsOfParticipantsWhoseWritesDifferInWeight` and `keepsTheChargeOfAParticipantThatQueuesOneHeavyWriteAtATime`.

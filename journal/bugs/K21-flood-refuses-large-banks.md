@@ -68,8 +68,8 @@ Forgetting the demands when the limit ended refused the steady banks for the bac
 
 ## Tests
 
-`AdmissionControllerTest.refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts` failed without the fix. The three tests after it cover two floods, an established flood and a newcomer.
+`OverloadModelTest.refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts` failed without the fix. The three tests after it cover two floods, an established flood and a newcomer.
 
-For the second part, `ChannelWindowTest.refusesOnlyTheParticipantThatFloodsTheDestination`, `ShardRefusalTest` and `AdmissionControllerTest.ranksASteadyBankBelowAFloodThatIsAdmittedAtALowerRate`.
+For the second part, `ChannelWindowTest.refusesOnlyTheParticipantThatFloodsTheDestination` and `ShardRefusalTest`. The gateway now ranks participants by their outstanding operations, and [no test](../test-review-5.md#not-restored) shows that this puts a steady bank below a limited flood.
 For the third, `refusesNothingOfASteadyBankBesideASlowlyRisingFlood` and `doesNotTreatTheRetriesOfASteadyBankAsAFlood`.
 `refusesNothingOfABankAboveHalfOfTheCapacityBesideASlowlyRisingFlood` is expected to fail.

@@ -199,6 +199,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F624: A repeated camt.029 rejects a later recall](F624-repeated-rejection-ends-later-recall.md)
 - [F625: A pacs.002 decides a payment although its `OrgnlTxId` names another](F625-verdict-ignores-contradicting-txid.md)
 - [F640: The updates of a large batch expire in an overload](F640-updates-of-a-large-batch-expire.md)
+- [F660: Admission misses bounds that the controller of 0.4.0 met](F660-overload-bounds-of-0.4.0.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The windows and queues of five workers, whose writes share one first-in, first-out bottleneck. A transfer needs it once for its first
@@ -19,7 +20,7 @@ import java.util.function.IntToLongFunction;
 final class ClusterModel {
     static final int CAPACITY_PER_SECOND = 100_000;
 
-    private static final int STEP_MILLIS = 5;
+    static final int STEP_MILLIS = 5;
     private static final int STEPS_PER_SECOND = 1_000 / STEP_MILLIS;
     private static final int STEPS_PER_TICK = 4;
     private static final int STEPS_PER_COMMIT = 24;
@@ -204,6 +205,25 @@ final class ClusterModel {
         client.ratePerSecond = ratePerSecond;
         clients.add(client);
         return client;
+    }
+
+    /** Adds a client whose single requests are refused instead of delayed. */
+    Client addClientAt(int site, int ratePerSecond) {
+        Client client = addClient(ratePerSecond);
+        client.source = RequestSource.SINGLE_REQUEST;
+        client.firstSite = site;
+        client.siteCount = 1;
+        return client;
+    }
+
+    List<Client> addClients(int count, int totalRatePerSecond) {
+        return Stream.generate(() -> addClient(totalRatePerSecond / count))
+                .limit(count)
+                .toList();
+    }
+
+    static long countRefusals(List<Client> clients) {
+        return clients.stream().mapToLong(client -> client.refusedCount).sum();
     }
 
     /** Resets {@link #servedCount}, {@link #maxDelayMillis} and each {@link Client#maxWaitMillis} first. */

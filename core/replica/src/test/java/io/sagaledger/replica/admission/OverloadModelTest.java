@@ -1,6 +1,7 @@
 package io.sagaledger.replica.admission;
 
 import static io.sagaledger.replica.admission.ClusterModel.CAPACITY_PER_SECOND;
+import static io.sagaledger.replica.admission.ClusterModel.countRefusals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -9,7 +10,6 @@ import io.sagaledger.replica.admission.ClusterModel.Client;
 import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,7 @@ class OverloadModelTest {
     @ValueSource(ints = {4, 20, 100, 300})
     void refusesTwiceTheCapacityWithinThreeSecondsKeepsTheGoodputAndRecovers(int clientCount) {
         warmUp();
-        List<Client> clients = addClients(clientCount, 2 * CAPACITY_PER_SECOND);
+        List<Client> clients = cluster.addClients(clientCount, 2 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(3);
         assertThat(countRefusals(clients)).isPositive();
 
@@ -48,7 +48,7 @@ class OverloadModelTest {
     @ParameterizedTest
     @CsvSource({"1000,1", "1100,5", "3000,1"})
     void boundsTheBacklogOfThousandsOfEqualParticipants(int clientCount, int siteCount) {
-        List<Client> clients = addClients(clientCount, 3 * CAPACITY_PER_SECOND);
+        List<Client> clients = cluster.addClients(clientCount, 3 * CAPACITY_PER_SECOND);
         for (int index = 0; index < clientCount; index++) {
             clients.get(index).siteCount = siteCount;
             clients.get(index).firstSite = index % (6 - siteCount);
@@ -63,7 +63,7 @@ class OverloadModelTest {
 
     @Test
     void throttlesNothingAfterAStepToNinetyPercentAndACollectorPause() {
-        List<Client> clients = addClients(10, CAPACITY_PER_SECOND * 9 / 10);
+        List<Client> clients = cluster.addClients(10, CAPACITY_PER_SECOND * 9 / 10);
         cluster.runForSeconds(5);
         cluster.backlog += 0.2 * CAPACITY_PER_SECOND;
         cluster.runForSeconds(5);
@@ -117,14 +117,14 @@ class OverloadModelTest {
 
     private List<Client> startSteadyLoad() {
         cluster.capacityPerSecond = STEADY_RATE_PER_SECOND / 0.8;
-        List<Client> clients = addClients(10, STEADY_RATE_PER_SECOND);
+        List<Client> clients = cluster.addClients(10, STEADY_RATE_PER_SECOND);
         cluster.runForSeconds(60);
         return clients;
     }
 
     @Test
     void throttlesNothingForTheBacklogOfATakeover() {
-        List<Client> clients = addClients(10, CAPACITY_PER_SECOND / 2);
+        List<Client> clients = cluster.addClients(10, CAPACITY_PER_SECOND / 2);
         cluster.backlog += 2 * CAPACITY_PER_SECOND;
         cluster.runForSeconds(10);
 
@@ -149,7 +149,7 @@ class OverloadModelTest {
         "NEW_WRITE,STREAM,1,false"
     })
     void givesAFloodWhatDoesNotDelayOthers(WorkClass workClass, RequestSource source, int siteCount, boolean refused) {
-        List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        List<Client> others = cluster.addClients(5, CAPACITY_PER_SECOND / 5);
         cluster.runForSeconds(5);
         Client flood = cluster.addClient(2 * CAPACITY_PER_SECOND);
         flood.workClass = workClass;
@@ -162,7 +162,7 @@ class OverloadModelTest {
         assertThat(cluster.maxDelayMillis).isLessThan(50);
         cluster.runForSeconds(30);
 
-        assertUnthrottled(others);
+        assertBriefWaits(others);
         assertThat(flood.refusedCount > 0).isEqualTo(refused);
         assertThat(cluster.servedCount).isGreaterThan(0.7 * 30 * CAPACITY_PER_SECOND);
         assertThat(cluster.maxDelayMillis).isLessThan(50);
@@ -170,13 +170,13 @@ class OverloadModelTest {
 
     @Test
     void givesAFloodTheSpareCapacityWithoutThrottlingOthers() {
-        List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        List<Client> others = cluster.addClients(5, CAPACITY_PER_SECOND / 5);
         Client flood = cluster.addClient(2 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(20);
         double initialServedCount = cluster.servedCount;
         cluster.runForSeconds(30);
 
-        assertUnthrottled(others);
+        assertBriefWaits(others);
         assertThat(flood.refusedCount).isPositive();
         assertThat(cluster.maxDelayMillis).isLessThan(50);
         assertAll(
@@ -187,25 +187,26 @@ class OverloadModelTest {
     @ParameterizedTest
     @CsvSource({"NEW_WRITE,0", "NEW_WRITE,4", "DECISION,4"})
     void refusesOnlyTheFloodingBankForLongerThanTheRateAverage(WorkClass workClass, int siteOfSmallBank) {
-        List<Client> others = List.of(addClientAt(siteOfSmallBank, 50), addClientAt(1, CAPACITY_PER_SECOND / 5));
+        List<Client> others =
+                List.of(cluster.addClientAt(siteOfSmallBank, 50), cluster.addClientAt(1, CAPACITY_PER_SECOND / 5));
         cluster.runForSeconds(10);
-        Client flood = addClientAt(0, 3 * CAPACITY_PER_SECOND);
+        Client flood = cluster.addClientAt(0, 3 * CAPACITY_PER_SECOND);
         flood.workClass = workClass;
         cluster.runForSeconds(5);
-        cluster.runForSeconds(20);
+        cluster.runForSeconds(120);
 
-        assertUnthrottled(others);
+        assertBriefWaits(others);
         assertThat(cluster.maxDelayMillis).isLessThan(60);
-        assertThat(flood.admittedCount / 25).isGreaterThan(CAPACITY_PER_SECOND / 2);
+        assertThat(flood.admittedCount / 125).isGreaterThan(CAPACITY_PER_SECOND / 2);
     }
 
     @Test
     void admitsTheUsualDecisionsOfABankThatFloodsWithTransfers() {
-        addClientAt(1, CAPACITY_PER_SECOND / 5);
-        Client decisions = addClientAt(0, CAPACITY_PER_SECOND / 10);
+        cluster.addClientAt(1, CAPACITY_PER_SECOND / 5);
+        Client decisions = cluster.addClientAt(0, CAPACITY_PER_SECOND / 10);
         decisions.workClass = WorkClass.DECISION;
         cluster.runForSeconds(20);
-        Client transfers = addClientAt(0, 3 * CAPACITY_PER_SECOND);
+        Client transfers = cluster.addClientAt(0, 3 * CAPACITY_PER_SECOND);
         transfers.principal = decisions.principal;
         cluster.runForSeconds(20);
 
@@ -215,11 +216,11 @@ class OverloadModelTest {
 
     @Test
     void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
-        Client small = addClientAt(4, CAPACITY_PER_SECOND / 20);
+        Client small = cluster.addClientAt(4, CAPACITY_PER_SECOND / 20);
         List<Client> large = List.of(
-                addClientAt(0, CAPACITY_PER_SECOND),
-                addClientAt(1, 3 * CAPACITY_PER_SECOND / 2),
-                addClientAt(2, CAPACITY_PER_SECOND));
+                cluster.addClientAt(0, CAPACITY_PER_SECOND),
+                cluster.addClientAt(1, 3 * CAPACITY_PER_SECOND / 2),
+                cluster.addClientAt(2, CAPACITY_PER_SECOND));
         cluster.runForSeconds(40);
         large.forEach(client -> client.admittedCount = 0);
         cluster.runForSeconds(10);
@@ -233,8 +234,8 @@ class OverloadModelTest {
 
     @Test
     void refusesNothingOfASteadyLargeBankDuringTheBacklogOfATakeover() {
-        addClientAt(4, CAPACITY_PER_SECOND / 100);
-        Client large = addClientAt(0, CAPACITY_PER_SECOND * 2 / 5);
+        cluster.addClientAt(4, CAPACITY_PER_SECOND / 100);
+        Client large = cluster.addClientAt(0, CAPACITY_PER_SECOND * 2 / 5);
         cluster.runForSeconds(60);
         cluster.backlog += 1.5 * CAPACITY_PER_SECOND;
         cluster.runForSeconds(10);
@@ -244,19 +245,19 @@ class OverloadModelTest {
 
     @Test
     void limitsAFloodThatStartsDuringATakeover() {
-        List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        List<Client> others = cluster.addClients(5, CAPACITY_PER_SECOND / 5);
         cluster.runForSeconds(20);
-        addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        cluster.addClientAt(0, 2 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(2);
-        cluster.runForSeconds(20);
+        cluster.runForSeconds(120);
 
-        assertUnthrottled(others);
+        assertBriefWaits(others);
         assertThat(cluster.maxDelayMillis).isLessThan(50);
     }
 
     @Test
     void refusesNothingOfABurstOfTheOnlyActiveBank() {
-        Client only = addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        Client only = cluster.addClientAt(0, 2 * CAPACITY_PER_SECOND);
         only.source = RequestSource.STREAM;
         cluster.runForSeconds(1);
         only.ratePerSecond = 0;
@@ -274,14 +275,14 @@ class OverloadModelTest {
         payroll.siteCount = 1;
         cluster.runForSeconds(60);
 
-        assertUnthrottled(List.of(quietBank));
+        assertBriefWaits(List.of(quietBank));
         assertThat(payroll.refusedCount).isZero();
         assertThat(cluster.servedCount).isGreaterThan(0.97 * 60 * CAPACITY_PER_SECOND);
     }
 
     @Test
     void throttlesNothingWhileAColdClusterReachesItsCapacity() {
-        List<Client> clients = addClients(8, CAPACITY_PER_SECOND / 2);
+        List<Client> clients = cluster.addClients(8, CAPACITY_PER_SECOND / 2);
         for (int second = 2; second <= 12; second++) {
             cluster.capacityPerSecond = CAPACITY_PER_SECOND * second / 12.0;
             cluster.runForSeconds(1);
@@ -297,7 +298,7 @@ class OverloadModelTest {
         cluster.runForSeconds(5);
         loader.ratePerSecond = 0;
         cluster.runForSeconds(1.5);
-        List<Client> clients = addClients(8, CAPACITY_PER_SECOND / 2);
+        List<Client> clients = cluster.addClients(8, CAPACITY_PER_SECOND / 2);
         cluster.runForSeconds(10);
 
         assertUnthrottled(clients);
@@ -305,7 +306,7 @@ class OverloadModelTest {
 
     @Test
     void refusesOnAColdClusterWhoseCommitsTakeSeconds() {
-        List<Client> clients = addClients(8, 2 * CAPACITY_PER_SECOND);
+        List<Client> clients = cluster.addClients(8, 2 * CAPACITY_PER_SECOND);
         cluster.extraDelayMillis = _ -> 2_000;
         cluster.runForSeconds(4);
 
@@ -315,7 +316,7 @@ class OverloadModelTest {
     @Test
     void keepsTheGoodputOfAnOverloadWhileStallsDelayTheWorkers() {
         cluster.capacityPerSecond = STEADY_RATE_PER_SECOND;
-        addClients(10, 2 * STEADY_RATE_PER_SECOND);
+        cluster.addClients(10, 2 * STEADY_RATE_PER_SECOND);
         cluster.runForSeconds(60);
         double servedCount = 0;
         for (int stall = 0; stall < 10; stall++) {
@@ -332,7 +333,7 @@ class OverloadModelTest {
 
     @Test
     void followsACapacityThatFallsAndReturns() {
-        addClients(16, CAPACITY_PER_SECOND * 8 / 10);
+        cluster.addClients(16, CAPACITY_PER_SECOND * 8 / 10);
         cluster.runForSeconds(5);
         cluster.capacityPerSecond = CAPACITY_PER_SECOND / 5.0;
         cluster.runForSeconds(20);
@@ -346,7 +347,7 @@ class OverloadModelTest {
 
     @Test
     void limitsNoOtherShardForAHotOne() {
-        List<Client> clients = addClients(10, CAPACITY_PER_SECOND / 2);
+        List<Client> clients = cluster.addClients(10, CAPACITY_PER_SECOND / 2);
         cluster.hotShardDelayMillis = 900;
         cluster.runForSeconds(20);
 
@@ -374,7 +375,7 @@ class OverloadModelTest {
 
     @Test
     void limitsNoLightLoadWhileOtherProcessesDelayAllWorkers() {
-        List<Client> clients = addClients(3, 450);
+        List<Client> clients = cluster.addClients(3, 450);
         cluster.extraDelayMillis = _ -> 300;
         runBursts(clients, 20);
 
@@ -393,7 +394,7 @@ class OverloadModelTest {
     })
     void refusesNothingOfASteadyLoadNearTheCapacityWhenAFloodStarts(
             int clientCount, int steadyRatePerSecond, RequestSource source, int siteCount, int floodSeconds) {
-        List<Client> others = addClients(clientCount, steadyRatePerSecond);
+        List<Client> others = cluster.addClients(clientCount, steadyRatePerSecond);
         Client small = cluster.addClient(500);
         cluster.runForSeconds(60);
         assertUnthrottled(others);
@@ -479,11 +480,11 @@ class OverloadModelTest {
 
     @Test
     void refusesNothingOfALargeBankAtAnotherNodeThanTwoFloods() {
-        Client large = addClientAt(4, CAPACITY_PER_SECOND * 3 / 5);
+        Client large = cluster.addClientAt(4, CAPACITY_PER_SECOND * 3 / 5);
         cluster.runForSeconds(60);
 
-        addClientAt(0, 2 * CAPACITY_PER_SECOND);
-        addClientAt(1, 4 * CAPACITY_PER_SECOND);
+        cluster.addClientAt(0, 2 * CAPACITY_PER_SECOND);
+        cluster.addClientAt(1, 4 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(60);
         cluster.runForSeconds(10);
 
@@ -493,10 +494,10 @@ class OverloadModelTest {
 
     @Test
     void sharesTheCapacityEquallyBetweenAnEstablishedFloodAndANewOne() {
-        Client small = addClientAt(4, 500);
-        Client established = addClientAt(0, 4 * CAPACITY_PER_SECOND);
+        Client small = cluster.addClientAt(4, 500);
+        Client established = cluster.addClientAt(0, 4 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(60);
-        Client newcomer = addClientAt(1, 2 * CAPACITY_PER_SECOND);
+        Client newcomer = cluster.addClientAt(1, 2 * CAPACITY_PER_SECOND);
         // The newcomer's baseline includes the queue until all windows have shrunk once.
         cluster.runForSeconds(35);
 
@@ -524,9 +525,9 @@ class OverloadModelTest {
     }
 
     private void checkShareOfNewcomer(int floodSeconds) {
-        Client large = addClientAt(0, CAPACITY_PER_SECOND * 4 / 5);
+        Client large = cluster.addClientAt(0, CAPACITY_PER_SECOND * 4 / 5);
         cluster.runForSeconds(60);
-        Client newcomer = addClientAt(1, 4 * CAPACITY_PER_SECOND);
+        Client newcomer = cluster.addClientAt(1, 4 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(floodSeconds);
         newcomer.ratePerSecond = CAPACITY_PER_SECOND * 3 / 10;
         cluster.runForSeconds(6 * floodSeconds);
@@ -540,23 +541,11 @@ class OverloadModelTest {
                 () -> assertThat(large.refusedCount).isPositive());
     }
 
-    /** Adds a client whose single requests are refused instead of delayed. */
-    private Client addClientAt(int site, int ratePerSecond) {
-        Client client = cluster.addClient(ratePerSecond);
-        client.source = RequestSource.SINGLE_REQUEST;
-        client.firstSite = site;
-        client.siteCount = 1;
-        return client;
-    }
-
-    private List<Client> addClients(int count, int totalRatePerSecond) {
-        return Stream.generate(() -> cluster.addClient(totalRatePerSecond / count))
-                .limit(count)
-                .toList();
-    }
-
-    private static long countRefusals(List<Client> clients) {
-        return clients.stream().mapToLong(client -> client.refusedCount).sum();
+    /** {@link ClusterModel#maxDelayMillis} excludes the wait in a queue. */
+    private static void assertBriefWaits(List<Client> clients) {
+        assertUnthrottled(clients);
+        assertThat(clients)
+                .allSatisfy(client -> assertThat(client.maxWaitMillis).isLessThanOrEqualTo(20));
     }
 
     private static void assertUnthrottled(List<Client> clients) {

@@ -10,6 +10,8 @@ import io.sagaledger.replica.TestRequest;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.RequestSource;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.routing.ReplyDispatcher;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No forwarded write is applied, so the window stays full. */
 class WriteForwarderTest {
     private long nowNanos;
+    private int forwardedCount;
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
     private final ReplyDispatcher dispatcher = new ReplyDispatcher(Stubs.PROTOCOL);
@@ -43,6 +46,21 @@ class WriteForwarderTest {
         exceedWindow(createForwarder(health, owner));
 
         assertThat(replies).containsExactly(WriteForwarder.QUEUE_FULL);
+    }
+
+    @Test
+    void forwardsAControlWriteWhileTheQueueRefusesOtherWrites() {
+        WriteForwarder forwarder = createForwarder(Health.HEALTHY, true);
+        exceedWindow(forwarder);
+        int previousCount = forwardedCount;
+
+        forwarder.submitWrite(
+                Requests.createRow(Principal.OPERATOR, WorkClass.CONTROL_WRITE, RequestSource.SINGLE_REQUEST, 1),
+                ReplyDispatcher.CALLBACK_SINK,
+                dispatcher.addCallback(replies::add));
+
+        assertThat(replies).containsExactly(WriteForwarder.QUEUE_FULL);
+        assertThat(forwardedCount).isEqualTo(previousCount + 1);
     }
 
     /** Submits one write more than the window takes, and another 4 s later. */
@@ -77,7 +95,7 @@ class WriteForwarderTest {
                 new ReadBarrierQueue(context, 0, () -> machine, dispatcher),
                 dispatcher,
                 new SurgeDetector(),
-                (_, _, _, _) -> {},
+                (_, _, _, _) -> forwardedCount++,
                 _ -> {});
     }
 }

@@ -50,9 +50,7 @@ final class AccountRuleChecker {
         if (operation.isConfirmedRead() || operation.isWrite()) {
             operation.listAccounts().forEach(account -> checkShownStatus(operation, account));
             operation.listTransfers().stream()
-                    // The operator can accept a recall after its freeze.
-                    .filter(transfer ->
-                            transfer.state() == TransferState.APPROVING && transfer.kind() != TransferKind.RECALL)
+                    .filter(transfer -> transfer.state() == TransferState.APPROVING)
                     .forEach(transfer -> checkSurvivedNoFreeze(operation, transfer));
         }
     }
@@ -64,16 +62,26 @@ final class AccountRuleChecker {
                 statuses.contains(account.status()), "%s has none of the statuses %s", operation, statuses);
     }
 
-    /** An accept ignores the limits and some freezes, but no closure. */
+    /** An accept ignores the limits and the participant's freeze. Only the operator's accept ignores the operator's freeze, and none a closure. */
     private void checkRecallPayer(Response.Transfer recall) {
-        List<AccountStatus> statuses =
-                listStatuses(recall.payer(), writes.getStartTime(recall), observations.findTerminalTime(recall.id()));
+        if (!Observations.hasStep(recall, Step.Name.HOLD)) {
+            return;
+        }
+        long endTime = observations.findTerminalTime(recall.id());
+        List<Operation> accepts = writes.listDebitRequests(recall);
         checkRule(
-                !Observations.hasStep(recall, Step.Name.HOLD)
-                        || statuses.stream().anyMatch(status -> status != AccountStatus.CLOSED),
+                accepts.stream().anyMatch(accept -> isAcceptAllowed(accept, recall.payer(), endTime)),
                 recall,
-                "the payer's status",
-                statuses);
+                "the payer's status during each accept",
+                accepts);
+    }
+
+    private boolean isAcceptAllowed(Operation accept, long payer, long endTime) {
+        long startTime = accept.getStartTime();
+        List<AccountStatus> operatorStatuses =
+                listPartyValues(true, startTime, endTime, AccountStatus.OPEN, change -> getStatus(change, payer));
+        return listStatuses(payer, startTime, endTime).stream().anyMatch(status -> status != AccountStatus.CLOSED)
+                && (accept.getPrincipal().isOperator() || operatorStatuses.contains(AccountStatus.OPEN));
     }
 
     private void checkPayerStatus(Response.Transfer transfer) {
@@ -109,7 +117,10 @@ final class AccountRuleChecker {
     }
 
     private void checkSurvivedNoFreeze(Operation read, Response.Transfer transfer) {
-        long createdTime = writes.getCreationDeadline(transfer);
+        // A freeze does not end a recall that is still held, and the operator can accept it afterwards.
+        long createdTime = transfer.kind() == TransferKind.RECALL
+                ? observations.findFirstTime(transfer.id(), view -> view.state() != TransferState.HELD)
+                : writes.getCreationDeadline(transfer);
         for (Operation lock : listOperatorLocks(transfer.payer(), read.getStartTime())) {
             Invariant.SETTINGS_ENFORCED.checkCondition(
                     lock.getStartTime() < createdTime

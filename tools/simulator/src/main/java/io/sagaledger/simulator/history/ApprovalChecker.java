@@ -1,11 +1,11 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
@@ -41,10 +41,7 @@ final class ApprovalChecker {
                         .forEach(step -> checkVerdict(transfer, role, step));
             }
         }
-        List.copyOf(endpoint.getCalls()).stream()
-                .map(ApprovalBatch.Line::task)
-                .filter(task -> !task.isRecallNotice())
-                .forEach(this::checkCall);
+        List.copyOf(endpoint.getCalls()).forEach(line -> checkCall(line.task()));
     }
 
     private void checkVerdict(Response.Transfer transfer, ApprovalRole role, Step step) {
@@ -64,6 +61,17 @@ final class ApprovalChecker {
 
     private void checkCall(ApprovalTask task) {
         Response.Transfer transfer = ledger.getTransfer(task.id());
+        if (task.isRecallNotice()) {
+            // RecallChecker checks the type and the amount.
+            Invariant.OUTCOME_NOTICE.checkCondition(
+                    transfer.kind() == TransferKind.RECALL
+                            && (task.participantId() == transfer.payerParticipantId()
+                                    || task.participantId() == transfer.payeeParticipantId()),
+                    "%s is no notice for a participant of the recall %s",
+                    task,
+                    transfer);
+            return;
+        }
         boolean completed = transfer.state() == TransferState.COMPLETED;
         Invariant.OUTCOME_NOTICE.checkCondition(
                 !task.isNotice() || completed == (task.type() == ApprovalTask.Type.CREDIT_NOTICE),

@@ -20,10 +20,17 @@ final class LedgerChecker {
     void checkLedger(List<Response.Account> accounts, Response.Audit audit) {
         ledger.getAccounts().forEach(this::checkEntries);
         ledger.getTransfers().forEach(this::checkEffects);
+        ledger.getTransfers().forEach(this::checkOriginalExists);
         RecallChecker.checkTotals(ledger.getTransfers());
         accounts.stream()
                 .collect(Collectors.groupingBy(Response.Account::currency))
                 .forEach((currency, members) -> checkTotals(currency, members, audit));
+    }
+
+    private void checkOriginalExists(Response.Transfer transfer) {
+        if (transfer.refundOf() != null) {
+            var _ = ledger.getTransfer(transfer.refundOf());
+        }
     }
 
     private void checkEntries(long account) {

@@ -162,9 +162,11 @@ final class ResponseChecker {
 
     /** A recall that waits for its cap already lists its accept, which follows {@code reserve_cap} in the list. */
     private static boolean hasEarlierSteps(Response.Transfer view, Response.Transfer last) {
-        return view.kind() == TransferKind.RECALL
-                ? last.steps().containsAll(view.steps())
-                : Collections.indexOfSubList(last.steps(), view.steps()) == 0;
+        boolean mayAwaitCap = view.kind() == TransferKind.RECALL && !Observations.hasStep(view, Step.Name.RESERVE_CAP);
+        List<Step> lastSteps = last.steps().stream()
+                .filter(step -> !mayAwaitCap || step.name() != Step.Name.RESERVE_CAP)
+                .toList();
+        return Collections.indexOfSubList(lastSteps, view.steps()) == 0;
     }
 
     private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
