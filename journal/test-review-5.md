@@ -21,6 +21,8 @@ With the stricter checkers, 120 simulator seeds passed: 40 each from 1001, 2001 
 - The controller's tests of one slow site, one slow owner and full links need quorums and links, which the model lacks. `ApplyLagExchangeTest` and `BandwidthScenarioTest` cover parts. No test shows that one slow owner causes no refusal at 80% of the capacity.
 - [K21](bugs/K21-flood-refuses-large-banks.md)'s test that a steady bank ranks below a limited flood has no successor. `ShardRefusalTest` sets the outstanding operations itself.
 - `AccessChecker` accepts `invalid_state` for any permitted accept of a recall, and `ResponseChecker` also `insufficient_funds`. Neither looks for the cause.
+- After the reviewed range, `verify`'s `FencingCheck` began to accept `AB08` without a verdict within 30 s of any fault, if the bank got no new request before it ([F570](bugs/F570-verify-reports-offline-declines.md)).
+  It does not record the bank's streams, so it also accepts a cluster that stops delivering to a connected bank and then declares it offline.
 
 ## Changed for a sound reason
 
