@@ -43,6 +43,16 @@ Three cases failed in the first whole run of the parallel suite, at a load avera
 
 In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out at a load average of 180, and `DistributionIT` saw `node --version` end with SIGUSR1. None has a known cause or has recurred.
 
+## At a load average of 250
+
+| Test | Cause | Change |
+|---|---|---|
+| `EventStreamTest.keepsReadingItsPositionWhileClientIsSlow` timed out in two runs | A trace showed that the stream can queue a shard's whole history from the feed before its client counts as slow. Only a position before the end counted as renewed. | The history precedes the stream, and each shard must renew its own position. |
+| `SagaledgerClientTest.repeatsAccountUpdateWithItsOwnKeyAfterAnUnknownOutcome` | The mock server recorded a batch without lines, which a failover before the send leaves. | It ignores those. |
+| `NodeTest.answersOpenRequestBeforeGracefulStopEnds` got `no_quorum` | Inferred: the earlier invocation's `cancel` notice started the stop before the request arrived. | Only an `approve` line starts it. |
+| `FailoverTest.leavesANodeThatAnswersNoQuorum` timed out | Inferred: its mock passes `/readyz` while it refuses every request, so a probe can select it again before each retry. | None |
+| `HandshakeFailureTest` got a broken pipe, `ConfigChangeTest` timed out while it started nodes, and `DescriptorLimitTest` saw no ready node | Unknown. They passed in the next run. | None |
+
 ## `ClusterCommandTest.drainPersistsAcrossARestart`
 
 It failed once, on `9f09c77a` at a load average near 95. `cluster drain s2` got 409, because no replica of shard 0 counted as healthy, the local one included. The preceding test had just removed a node that was the

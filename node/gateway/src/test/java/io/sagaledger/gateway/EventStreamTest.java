@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -326,14 +328,18 @@ class EventStreamTest extends EventTestBase {
     void keepsReadingItsPositionWhileClientIsSlow() throws Exception {
         List<Response.Transfer> transfers = Collections.nCopies(256, FakeBackend.createCompletedTransfer("key"));
         CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
+        Set<Integer> renewedShards = ConcurrentHashMap.newKeySet();
         long endOffset = 100_000;
         backend.override = request -> {
+            // The history precedes the stream. New events could all be queued before the client counts as slow.
+            if (request instanceof ListEvents read && read.offset() < 0) {
+                return Response.EventPage.createEmpty(endOffset);
+            }
             if (request instanceof ListEvents read && read.offset() > 0) {
                 // A stream that has reached endOffset renews its position too, without being blocked.
-                if (read.limit() == 0 && read.offset() < endOffset) {
+                if (read.limit() == 0 && read.offset() < endOffset && renewedShards.add(read.shard())) {
                     renewals.countDown();
                 }
-                // An endless history would keep the feed's event loop too busy for its timers.
                 return read.offset() < endOffset
                         ? FakeBackend.createFullPage(transfers, read.offset())
                         : Response.EventPage.createEmpty(read.offset());
