@@ -104,3 +104,31 @@ One generator had 3 cores of steal, fell 26 s behind in the overload, and had no
 ## The target size
 
 4. With local backpressure, what does `scheme` with 3,000 banks reach on 5 x 10 machines of 8 cores, and what happens when a site dies? Can the generators create a billion accounts in minutes? No smaller cluster has the heap for them.
+
+**A billion accounts ran at 200,000 payments/s without a miss. Higher rates and the death of a site were not measured, because the disks reached their reserve.**
+
+The cluster had 100 shards, five workers and a heap of 16 GiB per node, and 28 generators. The build was `8b84c035`. It took three attempts:
+
+| Attempt | Result | Cause |
+|---|---|---|
+| 1 | The creation stopped at 450 M accounts | `bench` gave each 20,000,000, which exceeds a currency's limit of 2^53. |
+| 2 | It stopped at 760 M, because some requests had had no result for 90 s | Not found; see [F530](bugs/F530-account-creations-get-no-result.md). The balances added up to the whole limit. |
+| 3 | All accounts in about four minutes, with a quarter of the limit | |
+
+| `scheme`, 18 s after a warm-up of 18 s | |
+|---|---|
+| 200,000/s: p50 / p99 / slowest, ms | 463 / 789 / 3,811, no miss |
+| Pages of entries, p99 at the first generator | 471 ms, where the earlier build had 5.6 s |
+| Events, p99 there | 957 ms |
+| us and allocation in the nodes | 568; 90 kB, of which the cycle and the workers 274, and the API 157 |
+| A node's cores; steal | 2.2, 2.8, 3.1; 0.3, 1.1, 2.7 |
+| Cycle and workers: computing; sending; waiting for a core; idle | 16; 3; 4; 78% |
+| Channel hop, p50 and p99, ms | 9, 35 |
+| State per node | 7.2 of 11.4 GB |
+| Nodes that counted as stragglers in samples of 5 s | None, with the longer confirmation of `ef844fd5` |
+
+At about 350,000/s, during the warm-up of the next rate, the shards began to refuse payments with `capacity_exceeded`, and later refused all. The data directory was on a volume of 270 GB with 24 GB free. A node reserves 1 GiB plus its heap, or a tenth
+of the volume if that is less, which was 17 GB here. The accounts' history and the WAL had taken the other 7. So the product did what it documents, and the plan was wrong: such a run needs 30 GB free, or a volume of its own, of which only a tenth is reserved.
+For the same reason no generator could finish its last check, which creates a hold, and each reported that as its only violation. The checks of the keys, the balances and the audit had passed.
+
+Afterwards all nodes were killed, and started with an empty page cache and no ahead-of-time cache. They were ready after **25 to 31 s**, and those of the site that had been dead for three minutes after 39 to 43 s. The target is 20 s. No payment had committed for about four minutes before, so this is not a restart under load.
