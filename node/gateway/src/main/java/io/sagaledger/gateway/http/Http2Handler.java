@@ -1,4 +1,5 @@
 package io.sagaledger.gateway.http;
+import io.netty.buffer.ByteBufUtil;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -48,6 +49,9 @@ final class Http2Handler extends Http2ConnectionHandler {
     private final Http2Connection.PropertyKey exchangeKey;
     private final Http2FrameBuffer frames;
     private boolean completingRead;
+
+    /** Starts the request that upgraded the connection, until the client's preface arrives. */
+    private @Nullable Runnable upgradedRequest;
 
     private Http2Handler(
             Http2ConnectionDecoder decoder,
@@ -100,8 +104,11 @@ final class Http2Handler extends Http2ConnectionHandler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof HttpServerUpgradeHandler.UpgradeEvent upgrade) {
             FullHttpRequest request = upgrade.upgradeRequest();
+            RequestHead head = RequestHead.of(request);
+            ByteBuf content = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(request.content()));
             Http2Stream stream = connection().stream(Http2CodecUtil.HTTP_UPGRADE_STREAM_ID);
-            startExchange(context, stream, RequestHead.of(request), false).receiveContent(request.content(), true);
+            // The JDK's client can misread a large response that arrives while it switches the protocol.
+            upgradedRequest = () -> startExchange(context, stream, head, false).receiveContent(content, true);
         }
         super.userEventTriggered(context, event);
     }
@@ -156,6 +163,11 @@ final class Http2Handler extends Http2ConnectionHandler {
             int incrementBytes = CONNECTION_WINDOW_BYTES - flowController.initialWindowSize(connectionStream);
             if (incrementBytes > 0) {
                 flowController.incrementWindowSize(connectionStream, incrementBytes);
+            }
+            Runnable request = upgradedRequest;
+            if (request != null) {
+                upgradedRequest = null;
+                request.run();
             }
         }
 
