@@ -29,7 +29,9 @@ class Http2UpgradeTest extends GatewayTestBase {
             socket.getOutputStream().write(PREFACE.getBytes(StandardCharsets.US_ASCII));
 
             boolean acknowledged = false;
-            for (FrameHeader frame = skipFrame(input); frame.type() != Http2FrameTypes.HEADERS; frame = skipFrame(input)) {
+            for (FrameHeader frame = skipFrame(input);
+                    frame.type() != Http2FrameTypes.HEADERS;
+                    frame = skipFrame(input)) {
                 acknowledged |= frame.type() == Http2FrameTypes.SETTINGS && frame.flags() == Http2Flags.ACK;
             }
 

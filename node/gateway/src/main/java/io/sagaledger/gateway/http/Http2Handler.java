@@ -1,7 +1,7 @@
 package io.sagaledger.gateway.http;
-import io.netty.buffer.ByteBufUtil;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
