@@ -12,7 +12,7 @@ final class OfflineDeclines {
     /** Covers the time in which the owners learn that a stream has opened or closed. */
     private static final long PROPAGATION_MICROS = Micros.PER_SECOND;
 
-    /** A request for a stream can hang in a connection of the fault until its timeout, and the offline delay follows. */
+    /** Covers the backlog that a fault leaves at the nodes and at the bank, and the offline delay after it. */
     private static final long FAULT_RECOVERY_MICROS = 30 * Micros.PER_SECOND;
 
     private OfflineDeclines() {}
