@@ -11,8 +11,14 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class Http2UpgradeTest extends GatewayTestBase {
-    private static final String REQUEST = "GET /openapi.yaml HTTP/1.1\r\nHost: localhost\r\n"
-            + "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n\r\n";
+    private static final String REQUEST = """
+            GET /openapi.yaml HTTP/1.1\r
+            Host: localhost\r
+            Connection: Upgrade, HTTP2-Settings\r
+            Upgrade: h2c\r
+            HTTP2-Settings: AAMAAABk\r
+            \r
+            """;
     private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
     private static final int END_OF_HEAD = 0x0d0a0d0a;
 
