@@ -40,7 +40,7 @@ Suspicions from reading the code, or from single observations, by models acting 
 ## API and clients
 
 - A worker decodes the row of a rare operation in `RequestBatch` without catching `MalformedDataException`, so a request that encodes but does not decode would throw on the worker's thread. 700 requests with extreme values for each route with fields found none, but reached no backend for refunds, verdicts, new operator tokens and the deletion of a currency.
-- The lookup of a payee is charged to no participant, and has no timeout other than its link's.
+- The lookup of a payee has no timeout other than its link's.
 - A node stays `degraded` for about 9 s after its own isolation, and meanwhile routes writes to the nearest site. If that site has just been cut off, they wait 1 s, and a problem that is not definitive becomes a 504.
 - A bank's reads of the archive queue without a timeout, and its own live event streams wait behind them. Its own flood may also get the opening of a stream refused.
 - In one of four floods of freezes, on cold and starved nodes, five freezes of others got 503. `-V=true` as a positional argument still prints the version.
@@ -59,6 +59,14 @@ Suspicions from reading the code, or from single observations, by models acting 
 - The ids of wholly lost windows are used again unless the first close after the recovery names the highest of them.
 - On 600 shards and six cores, a close took 2.7 to 3.8 s and delayed a payment by up to 2 s, and setting 3,000 caps took about a minute.
 - A payout that needs an unavailable shard waited 41 s for its 503.
+
+## Overload and slow machines
+
+- `haproxy.cfg` shuts a node's sessions down when it fails `/readyz`, which a straggler now does. That would abort open requests, and no test on real nodes asserts the 503.
+- With a flood, a dead site and two throttled nodes of the same shards, nodes lost their quorum repeatedly, and a payroll got 3% of 503 and 7% of 504. The host was overloaded too.
+- In `--flood decisions`, 39% of the flood's own requests timed out in the generator. On a cold cluster, a flood got a steady bank 1 to 9% of 429.
+- Under an overload, `scheme` finished 10,259/s with transaction ids and 18,190/s without, in one run each on a busy host.
+- Since the log of a shard is bounded at 64 MiB, the checkpoints of a shard with 10 M accounts cost an estimated 24 to 160 B per transfer.
 
 ## Barely tested
 
