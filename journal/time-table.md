@@ -223,6 +223,87 @@ One run each on a 32-core host of its own, with the ahead-of-time cache and no v
 
 So the runs of 12 s overstate the headline: over 60 s, it is below 400,000/s. Why the longer run is slower was not traced.
 
+## `f9897413`: local backpressure
+
+`6751f730`, which has the cluster-wide controller, and then `f9897413` ran once each on one 32-core host, with 40 M accounts and their ahead-of-time caches:
+
+    bin/sagaledger bench --workload peak --rate 400000 --warmup-s 14 --duration-s 60 --check-fraction 0.0002
+
+Neither had a miss, a violation or an owner change. **Both miss the p99 of 500 ms, and the newer build is slower and uses 4% more CPU time.** One pair with steal and I/O wait cannot tell whether that is a regression.
+`7c4f6220` had a p99 of 583 ms on a host with less steal.
+
+| | `6751f730` | `f9897413` |
+|---|---|---|
+| p50 / p99 / slowest, ms | 397 / 1,214 / 2,389 | 448 / 1,363 / 3,440 |
+| The seconds' p99, ms | 458 to 1,870; above 1,000 in seconds 24 to 25 and 56 to 59 | 439 to 2,123; at least 982 from second 25 to 44 |
+| Decisions'; reads' p99, ms | 1,098; 660 | 1,058; 725 |
+| Cores; us, of which the nodes | 26.0; 65.8, 59.3 | 27.3; 68.4, 61.9 |
+| Allocated; written; retained, B | 7,607; 147; 72 | 8,254; 148; 72 |
+| Steal; highest I/O wait, cores | 0.5; 4.3 | 0.4; 2.6 |
+| A node's cores: median, 90%, worst | 1.55, 1.57, 1.59 | 1.65, 1.67, 1.67 |
+
+So the [limit on the log before a checkpoint](restart-time.md#what-the-bound-costs) hardly changed the bytes written at this size.
+
+| Phase, ms | `6751f730`: p50, p99 | Node's mean: median, 90%, worst | `f9897413` | Node's mean |
+|---|---|---|---|---|
+| Gateway to worker | 4.6, 105 | 10, 12, 13 | 6.1, 165 | 19, 22, 22 |
+| Forwarding to the owner | 59, 142 | 60, 75, 75 | 65, 183 | 68, 82, 82 |
+| Waiting for the entry | 12, 32 | 14, 14, 14 | 12, 32 | 14, 14, 14 |
+| Commit, at the owner | 94, 272 | 92, 130, 130 | 95, 187 | 92, 129, 130 |
+| Commit, at a follower | 92, 372 | 102, 111, 112 | 92, 177 | 94, 102, 102 |
+| Commit to apply | 5.1, 130 | 12, 14, 15 | 7.3, 172 | 20, 24, 24 |
+| Apply of an entry | 0.4, 5.4 | 0.7, 0.7, 0.7 | 0.5, 5.7 | 0.7, 0.7, 0.7 |
+| Channel hop | 10, 80 | 13, 14, 14 | 12, 139 | 21, 23, 23 |
+| Response | 3.9, 12 | 4.1, 4.1, 4.1 | 3.9, 12 | 4.1, 4.2, 4.2 |
+
+Each cell has the values of the same two runs.
+
+| Threads per node | Computing, % | Sending or syncing, % | Waiting for the disk, % | For a core, % | Idle, % | us | Allocated B |
+|---|---|---|---|---|---|---|---|
+| 3 for the cycle and the workers | 38; 41 | 1.9; 1.7 | | 19; 20 | 41; 38 | 45; 48 | 6,518; 6,895 |
+| 2 API | 7.9; 8.3 | 1.4; 1.4 | | 9.1; 11 | 82; 80 | 7.1; 7.3 | 672; 713 |
+| 1 WAL | 1.3; 1.4 | 2.7; 2.5 | 16; 16 | 12; 14 | 68; 66 | 1.5; 1.5 | 4; 4 |
+| 8 storage | 0.5; 0.6 | 0.2; 0.2 | 0.4; 0 | 1.0; 1.4 | 98; 98 | 2.0; 2.4 | 315; 613 |
+| Collector, compiler and others | | | | | | 3.0; 2.8 | 98; 29 |
+| The generator and the proxy | | | | | | 6.5; 6.6 | |
+
+**The last node** spent 60 and 88 ms in the phases within a site, against the median's 53 and 80, so no single node is the cause.
+The older run's p99 was longest in the commits, and the newer one's in the queues before the workers and before apply. Both slowed down at about the 22nd second; the cause was not traced.
+
+### Other workloads, on `f9897413`
+
+One cluster per workload on another such host, with `--check-fraction 0.0002`, or 0.002 for `scheme`. Each rate ran for 10 s after a warm-up of 14 s, or 12 s for `scheme`. Those that wrote a report had no violation, and only the run that kills s1 had steal.
+
+| Workload, accounts | Offered per s | p50 / p99 / slowest, ms | Cores; us | Written, B | Other results |
+|---|---|---|---|---|---|
+| `peak`, 4 M | 60,000 | 219 / 315 / 435 | 11.8; 197 | 236 | Decisions' p99 303 ms, reads' 184 |
+| | 450,000 | 368 / 541 / 862 | 26.8; 59 | 125 | Decisions' p99 480 ms, reads' 289 |
+| `hot-payer`, 4 M | 250,000 | 281 / 508 / 903 | 12.0; 48 | 130 | |
+| | 350,000 | 484 / misses | 11.6; 47 | 132 | 250,000/s finished; **1,032,846 refusals** |
+| `storm`, 8 M; 12 s after 45 s | 72,000 | 244 / 1,235 / 1,842 | 16.4; 233 | 351 | 307,529 sagas: owned after 927 ms, finished after 2,086 |
+| `scheme`, 2 M | 30,000 | 383 / 530 / 660 | 26.1; 863 | 1,064 | Events' p99 395 ms |
+| | 45,000 | 434 / 597 / 754 | 27.0; 599 | 728 | Events' p99 466 ms |
+| | 60,000 | 624 / 1,008 / 1,450 | 29.0; 492 | 692 | Events' p99 1,634 ms; `send_lag` 75 ms at p99 |
+| `scheme`, 2 M; 28 s with `--fault 3:kill:s1 --fault 11:restart:s1` | 30,000 | 585 / 2,587 / 4,182 | 27.1; 879 | 796 | 0.9 cores of steal. The other sites had 578 / 2,360 / 4,182 ms. 10,240 sagas: owned after 918 ms, finished after 5,201 |
+| `scheme --protocol iso20022`, 2 M | 20,000 | Misses | | | **No report** |
+
+Only the two marked rows had misses. The ISO 20022 run was overloaded early in its warm-up: 1,800/s of 13,000 finished, and later 4,700 to 6,600/s of 20,000, with the generator over 3 s behind.
+A timeout of 170 s ended it before its checks. An earlier run at 30,000/s with 500,000 accounts also failed in its warm-up. The cause was not traced; [200 banks on five nodes](iso20022-routes.md#cost-against-json) had finished 15,000/s.
+
+### Single runs of `6c79a70d`
+
+These had 4 M accounts and the same durations, without steal or a violation.
+
+| Workload | Result |
+|---|---|
+| `hot-payee`, 500,000/s | 245 / 316 ms, no miss; 39 us on 19.6 cores |
+| `hot-payer`, 260,000/s | Sustained for 4 s, after which 187,000/s finished |
+| `peak`, 60,000/s | 218 / 314 ms; reads' p99 187 ms; 11.2 cores |
+
+Two runs of `peak` at 440,000/s for 60 s gave no result, because they reached a timeout of 170 s.
+
+**One worker limits a hot payer.** In a profile at 140,000/s on a busy host, the owner's worker took 4.5 us per transfer: about 2.3 to apply it, 1.1 to admit it, of which 0.55 in the key index, and the rest for lookups and other shards. 500,000/s allows 2 us.
+
 ## Earlier measurements, on `22602e56`
 
 These predate the nodes' timing. The separate machines were shared virtual ones with 4 cores, TLS and no ahead-of-time cache, and their network took about one core each. Each
