@@ -40,4 +40,4 @@ The random runs did not reach F622; reading the code did.
 ## Not checked
 
 Forced recoveries, restores, lost disks, archives, clock faults, overload, push delivery, batches, HTTP/2, the schemas of outgoing documents, and the expiry of keys and claims.
-By the code, raising `key_hours` also widens the period in which an old pacs.008 may pay, although its claim may have left the nodes. That was not tried.
+Reading the code showed that raising `key_hours` made an old pacs.008 valid again, which is [F680](bugs/F680-longer-key-period-revives-messages.md).

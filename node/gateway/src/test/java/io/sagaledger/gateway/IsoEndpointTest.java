@@ -2,15 +2,21 @@ package io.sagaledger.gateway;
 
 import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +28,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The limits and the temporary errors of {@code POST /v1/iso20022}. Each test also checks that it releases its memory. */
 class IsoEndpointTest extends GatewayTestBase {
@@ -79,6 +88,47 @@ class IsoEndpointTest extends GatewayTestBase {
 
         assertThat(response.headers().firstValue("Retry-After")).isPresent();
         assertThat(response.body()).contains("<TxSts>PDNG<", "ED06", error.getApiName() + ": &lt;&amp;&gt;");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"24, 11, true", "96, 11, true", "24, 25, false", "96, 25, false", "96, -13, false", "1, 2, false"})
+    void submitsAMessageOnlyWithinAValidityThatALongerKeyPeriodDoesNotExtend(
+            int keyHours, int ageHours, boolean isSubmitted) throws Exception {
+        setKeyHours(keyHours);
+
+        String report = sendOldMessage(ageHours);
+
+        assertThat(backend.requests)
+                .filteredOn(CreateTransfer.class::isInstance)
+                .hasSize(isSubmitted ? 1 : 0);
+        assertThat(report).contains(isSubmitted ? "ACSC" : "DT01");
+    }
+
+    @Test
+    @ExpectedToFail(value = "F681", withExceptions = MultipleFailuresError.class)
+    void keepsAMessageExpiredAfterAKeyPeriodBelowOneDayIsRaised() throws Exception {
+        setKeyHours(1);
+        assertThat(sendOldMessage(2)).contains("DT01");
+        setKeyHours(24);
+        restartGateway(GatewayLimits.DEFAULT, null);
+
+        String report = sendOldMessage(2);
+
+        assertThat(report).contains("<TxSts>");
+        assertAll(() -> assertThat(report).contains("DT01"));
+    }
+
+    private void setKeyHours(int keyHours) {
+        backend.confirmedSettings =
+                new PutRetention(keyHours, keyHours, Patch.ofAbsent()).applyTo(backend.confirmedSettings);
+    }
+
+    /** Sends a pacs.008 whose transaction id the shards do not know, as after the deletion of its claim. */
+    private String sendOldMessage(int ageHours) throws Exception {
+        backend.override = request -> request instanceof FindTransfer ? Problems.TRANSFER_NOT_FOUND : null;
+        Instant creationTime = Instant.ofEpochMilli(backend.getLogTimeMillis()).minus(Duration.ofHours(ageHours));
+        String message = formatMessage(1).replaceFirst("<CreDtTm>[^<]+", "<CreDtTm>" + creationTime);
+        return sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, message)).body();
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * The period in which a message may move money: half of the key period on either side of its creation time. The keys of its first
- * execution therefore last until it ends, and a replayed message pays nothing, however old it is.
+ * execution therefore last until it ends, and a replayed message pays nothing.
  */
 record MessageValidity(Instant creationTime, Duration tolerance, Instant now) {
     /** The field of the problems. */
@@ -18,10 +18,16 @@ record MessageValidity(Instant creationTime, Duration tolerance, Instant now) {
     /** A shard refuses a deadline that is more than an hour ahead. */
     private static final Duration MAX_DEADLINE_DELAY = Duration.ofMinutes(30);
 
+    /** A longer key period does not extend the validity, because raising {@code key_hours} restores no deleted key. */
+    private static final int MAX_VALIDITY_HOURS = 24;
+
     static MessageValidity of(Instant creationTime, Settings settings, Instant now) {
         int keyHours = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT)
                 .keyHours();
-        return new MessageValidity(creationTime, Duration.ofHours(keyHours).dividedBy(2), now);
+        return new MessageValidity(
+                creationTime,
+                Duration.ofHours(Math.min(keyHours, MAX_VALIDITY_HOURS)).dividedBy(2),
+                now);
     }
 
     /** Returns the latest start of a payment that is submitted now. */
