@@ -33,7 +33,7 @@ The first run also reported 14 attempts that were refused while their alias did 
 | [F622](bugs/F622-repeated-return-pays-twice.md): a pacs.004 pays twice, in 9 of 120 attempts | Fixed; 0 of 180 | Unequal amounts; 0 of 120 |
 | [F623](bugs/F623-recall-ignores-dropped-refund-total.md): a recall ignores a refund under 0.1.0 | Fixed; state machine only | An upgrade after 91 days |
 | [F624](bugs/F624-repeated-rejection-ends-later-recall.md): a repeated camt.029 rejects a later recall | Open | Without the repetition it stays open |
-| [F625](bugs/F625-verdict-ignores-contradicting-txid.md): a contradictory pacs.002 approves | Open | None |
+| [F625](bugs/F625-verdict-ignores-contradicting-txid.md): a contradictory pacs.002 approves | Fixed | None |
 
 The random runs did not reach F622; reading the code did.
 

@@ -199,7 +199,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F622: A repeated pacs.004 could return its amount twice](F622-repeated-return-pays-twice.md)
 - [F623: A recall could return what a refund under 0.1.0 had returned](F623-recall-ignores-dropped-refund-total.md)
 - [F624: A repeated camt.029 rejects a later recall](F624-repeated-rejection-ends-later-recall.md)
-- [F625: A pacs.002 decides a payment although its `OrgnlTxId` names another](F625-verdict-ignores-contradicting-txid.md)
+- [F625: A pacs.002 decided a payment although its `OrgnlTxId` named another](F625-verdict-ignores-contradicting-txid.md)
 - [F640: The updates of a large batch expire in an overload](F640-updates-of-a-large-batch-expire.md)
 - [F660: Admission misses bounds that the controller of 0.4.0 met](F660-overload-bounds-of-0.4.0.md)
 - [F680: A longer key period made old ISO 20022 messages valid again](F680-longer-key-period-revives-messages.md)

@@ -9,7 +9,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.IsoOptions;
@@ -38,8 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Two banks exchange ISO 20022 payments through real nodes. */
 @Timeout(180)
@@ -94,7 +91,6 @@ class IsoProcessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F625", withExceptions = MultipleFailuresError.class)
     void refusesAVerdictWhoseTxIdContradictsItsClearingReference() throws Exception {
         north.sendMessage(formatCreditTransfers(north.formatTransfer("T1", "1", south)));
         Message request = south.takeMessage(Message.Type.APPROVE_CREDIT);
@@ -104,7 +100,12 @@ class IsoProcessTest {
                         .formatted(APPROVAL, request.transferId())));
 
         assertThat(listTexts(answer, "TxSts")).hasSize(1);
-        assertAll(() -> assertThat(listTexts(answer, "Cd")).containsExactly("AG09"));
+        assertThat(listTexts(answer, "Cd")).containsExactly("AG09");
+        String decline = south.sendMessage(formatStatusReport(
+                "<TxInfAndSts><OrgnlTxId>T1</OrgnlTxId><TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf><ClrSysRef>%s</ClrSysRef></TxInfAndSts>"
+                        .formatted(request.transferId())));
+        assertThat(listTexts(decline, "Cd")).containsExactly("AC04");
+        assertThat(north.getBalanceChange()).isZero();
     }
 
     @Test

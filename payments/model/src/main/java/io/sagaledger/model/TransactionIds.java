@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.replica.machine.Sharding;
+import org.jspecify.annotations.Nullable;
 
 /** The syntax and the placement of a {@code transaction_id}, and the times that its claim covers. */
 public final class TransactionIds {
@@ -56,5 +57,17 @@ public final class TransactionIds {
     /** Returns whether a claim with {@code anchorMillis} covers a transfer of its account that starts at {@code startMillis}. */
     public static boolean isInWindow(long anchorMillis, long startMillis) {
         return startMillis >= anchorMillis - WINDOW_BEFORE_MILLIS && startMillis <= anchorMillis + WINDOW_AFTER_MILLIS;
+    }
+
+    /** Returns the problem of a message whose {@code txId} contradicts {@code transfer}, or null. A message about a refund has the original's id. */
+    public static Response.@Nullable Problem findTxIdMismatch(String txId, Response.Transfer transfer) {
+        return transfer.refundOf() != null
+                        || txId.equals(transfer.getTransactionId())
+                        || txId.equals(transfer.id().toApiString())
+                ? null
+                : new Response.Problem(
+                        ErrorCode.TRANSFER_NOT_FOUND,
+                        "the payment with id=%s does not have TxId=%s"
+                                .formatted(transfer.id().toApiString(), txId));
     }
 }

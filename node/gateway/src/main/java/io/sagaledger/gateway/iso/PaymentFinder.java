@@ -12,6 +12,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
@@ -93,11 +94,12 @@ final class PaymentFinder {
         Consumer<View> receiver = view -> {
             if (!(view instanceof Response.Transfer transfer)) {
                 call.sendView(Problems.TRANSFER_NOT_FOUND.equals(view) ? describeMiss(payment) : view);
-            } else if (contradictsTxId(payment, transfer)) {
-                call.sendView(new Response.Problem(
-                        ErrorCode.TRANSFER_NOT_FOUND,
-                        "the payment with id=%s does not have TxId=%s"
-                                .formatted(transfer.id().toApiString(), payment.txId())));
+                return;
+            }
+            Response.Problem mismatch =
+                    payment.txId() == null ? null : TransactionIds.findTxIdMismatch(payment.txId(), transfer);
+            if (mismatch != null) {
+                call.sendView(mismatch);
             } else {
                 callback.accept(transfer);
             }
@@ -121,14 +123,6 @@ final class PaymentFinder {
                 .putString(Field.PARTICIPANT, payer.name())
                 .putString(Field.TRANSACTION_ID, transactionId);
         NestedCall.executeRoute(FIND_TRANSFER, fields, new NestedCall(call, callback));
-    }
-
-    private static boolean contradictsTxId(PaymentReference payment, Response.Transfer transfer) {
-        String txId = payment.txId();
-        return txId != null
-                && transfer.refundOf() == null
-                && !txId.equals(transfer.getTransactionId())
-                && !txId.equals(transfer.id().toApiString());
     }
 
     private Response.Problem describeMiss(PaymentReference payment) {

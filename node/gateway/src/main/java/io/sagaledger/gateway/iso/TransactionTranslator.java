@@ -121,7 +121,8 @@ public final class TransactionTranslator {
                 ApprovalRole.PAYEE,
                 approved,
                 SubmitVerdict.CURRENT_EPOCH,
-                approved ? null : LedgerValues.toReasonCode(report.reason()));
+                approved ? null : LedgerValues.toReasonCode(report.reason()),
+                report.payment().txId());
     }
 
     public StatusReport reportTransfer(Transaction transaction, TransferView transfer) {

@@ -48,6 +48,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
@@ -119,6 +120,13 @@ class GoldenBytesTest {
         GoldenFile golden = new GoldenFile("operations");
         golden.<Request>addSamples(
                 Operations.ALL.stream().map(spec -> spec.type().asSubclass(Request.class)),
+                Request::writeTo,
+                Operations::readRequest);
+        SubmitVerdict verdict = SampleGenerator.FULL.createSample(SubmitVerdict.class);
+        golden.<Request>addValue(
+                "SubmitVerdict/txId",
+                new SubmitVerdict(
+                        verdict.id(), verdict.role(), verdict.approved(), verdict.epoch(), verdict.reasonCode(), "s92"),
                 Request::writeTo,
                 Operations::readRequest);
         golden.<Request>addValue(

@@ -135,8 +135,8 @@ public enum SampleGenerator {
     }
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
-        if (path.equals(".returnKey")) {
-            // Release 0.4.0 has no such component in an accept, and the samples keep its bytes.
+        if (path.equals(".returnKey") || path.equals(".txId")) {
+            // Release 0.4.0 has no such component in an accept or a verdict, and the samples keep its bytes.
             return null;
         }
         if (path.equals(".announcement") || path.endsWith(".recalled") || path.equals(".subject")) {

@@ -16,6 +16,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -188,7 +189,7 @@ final class SagaDecisions {
                                 "epoch=" + request.epoch() + " is not the current epoch " + currentEpoch,
                                 null,
                                 hasEpochEndedWithoutEffect(request, transfer, currentEpoch))
-                        : null;
+                        : findTxIdMismatch(request, transfer);
             }
             return transfer.isVisibleTo(principal)
                     ? createProblem(
@@ -210,7 +211,7 @@ final class SagaDecisions {
             // The caller may be the payee's participant, and may have seen the credit already.
             return new ApplyResult.Resubmit(true);
         }
-        if (!effective) {
+        if (!effective || findTxIdMismatch(request, saga) != null) {
             return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)
@@ -230,6 +231,10 @@ final class SagaDecisions {
         }
         // An approved hold is still reported as approving until its payee is resolved.
         return TransferResults.awaitState(context, caller, saga, ~TransferState.APPROVING.getBit());
+    }
+
+    private static Response.@Nullable Problem findTxIdMismatch(SubmitVerdict verdict, TransferRecord transfer) {
+        return verdict.txId() == null ? null : TransactionIds.findTxIdMismatch(verdict.txId(), transfer.toResponse());
     }
 
     /** A verdict that takes effect records its step with its own epoch and outcome, unless the step was recorded earlier. */

@@ -1,6 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
@@ -30,19 +31,25 @@ import org.jspecify.annotations.Nullable;
  * of the saga {@code id}. Each leg of a group has its own id.
  *
  * @param reasonCode has no effect if {@code approved}
+ * @param txId the {@code OrgnlTxId} of a pacs.002. The verdict is refused if it contradicts the transfer.
  */
 public record SubmitVerdict(
         TransferId id,
         ApprovalRole role,
         boolean approved,
         long epoch,
-        @Nullable String reasonCode) implements Request.ForTransfer, RowOperation {
+        @Nullable String reasonCode,
+        @Nullable String txId)
+        implements Request.ForTransfer, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
     private static final int ROLE = LAYOUT.addColumn();
-    private static final int HAS_REASON_CODE = LAYOUT.addColumn();
+    private static final int TAIL_FLAGS = LAYOUT.addColumn();
     private static final int APPROVED = LAYOUT.addColumn();
     private static final int EPOCH = LAYOUT.addColumn();
+
+    private static final int HAS_REASON_CODE = 1;
+    private static final int HAS_TX_ID = 2;
 
     public static final OperationSpec<SubmitVerdict> SPEC = new OperationSpec<>(
             101,
@@ -63,6 +70,10 @@ public record SubmitVerdict(
 
     /** Stands for the epoch in which the verdict is applied. It serves a pacs.002, which has no epoch; no JSON request can name it. */
     public static final long CURRENT_EPOCH = Long.MAX_VALUE;
+
+    public SubmitVerdict(TransferId id, ApprovalRole role, boolean approved, long epoch, @Nullable String reasonCode) {
+        this(id, role, approved, epoch, reasonCode, null);
+    }
 
     /** Creates the verdict of the payer's participant. */
     public SubmitVerdict(TransferId id, boolean approved, long epoch) {
@@ -93,11 +104,20 @@ public record SubmitVerdict(
         target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
         ID.setId(target.getRow(), id);
         target.set(ROLE, role.getCode());
-        target.set(HAS_REASON_CODE, reasonCode == null ? 0 : 1);
+        target.set(TAIL_FLAGS, (reasonCode == null ? 0 : HAS_REASON_CODE) | (txId == null ? 0 : HAS_TX_ID));
         target.set(APPROVED, approved ? 1 : 0);
         target.set(EPOCH, epoch);
+        if (reasonCode != null || txId != null) {
+            target.writeTail(this::writeTail);
+        }
+    }
+
+    private void writeTail(ByteWriter tail) {
         if (reasonCode != null) {
-            target.writeTail(tail -> tail.writeString(reasonCode));
+            tail.writeString(reasonCode);
+        }
+        if (txId != null) {
+            tail.writeString(txId);
         }
     }
 
@@ -107,6 +127,7 @@ public record SubmitVerdict(
                 ApprovalRole.CODES.get(row.getInt(ROLE)),
                 row.get(APPROVED) != 0,
                 row.get(EPOCH),
-                row.get(HAS_REASON_CODE) == 0 ? null : tail.readString());
+                (row.get(TAIL_FLAGS) & HAS_REASON_CODE) == 0 ? null : tail.readString(),
+                (row.get(TAIL_FLAGS) & HAS_TX_ID) == 0 ? null : tail.readString());
     }
 }
