@@ -193,6 +193,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F530: Some account creations get no result for 90 s](F530-account-creations-get-no-result.md)
 - [F531: The JDK's client misreads a large response after an upgrade to HTTP/2](F531-jdk-client-misreads-an-upgraded-response.md)
 - [F532: `scheme` with ISO 20022 collapses with 1,000 banks](F532-iso20022-workload-collapses.md)
+- [F533: An update that waits for a takeover is overtaken, and gets 503 at another site](F533-takeover-lets-an-update-be-overtaken.md)
 - [F540: An overloaded bank keeps a small share beside a heavier steady one](F540-overloaded-bank-keeps-small-share.md)
 - [F600: The owner took a channel header for a grant](F600-channel-header-taken-for-a-grant.md)
 - [F620: The operator's retry by `payer_alias` could pay again](F620-operator-retry-by-payer-alias-pays-again.md)
