@@ -64,6 +64,11 @@ public record ClaimTransaction(
         return anchorMillis != NOT_STARTED;
     }
 
+    public ClaimTransaction {
+        // The row uses 0 for no deadline, and 1 has passed as well.
+        deadlineMillis = Math.max(1, deadlineMillis);
+    }
+
     @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
