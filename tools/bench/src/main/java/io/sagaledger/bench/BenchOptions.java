@@ -84,7 +84,7 @@ final class BenchOptions {
             "--generator");
     private static final List<String> OPTIONS_WITHOUT_SCHEME =
             List.of("--payer-skew", "--retry-storm", "--follow-events", "--route-by-shard");
-    private static final List<String> LOCAL_CLUSTER_OPTIONS =
+    static final List<String> LOCAL_CLUSTER_OPTIONS =
             List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
     @Option(names = "--workload", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")

@@ -1,5 +1,6 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.GeneratorGroup;
 import io.sagaledger.bench.cluster.ProcessCounters;
 import io.sagaledger.bench.load.Phase;
@@ -15,23 +16,17 @@ import picocli.CommandLine.Model.OptionSpec;
 
 /** Divides the load that {@code options} describe among the generator processes of one host. */
 record ProcessDivision(BenchOptions options) {
-    private static final List<String> INHERITED_OPTIONS = List.of(
-            "--workload",
-            "--rate",
-            "--duration-s",
-            "--warmup-s",
-            "--burst-factor",
-            "--burst-period-ms",
-            "--accounts",
-            "--seed",
-            "--fault",
-            "--check-fraction",
-            "--participants",
-            "--pull-fraction",
-            "--currency",
-            "--first-account",
-            "--site",
-            "--approval-host");
+    /** A child inherits every other option, except those of the local cluster. With another protocol, it would run other banks. */
+    private static final List<String> OWN_OPTIONS = List.of(
+            "--output",
+            "--processes",
+            "--generator",
+            "--cluster",
+            "--start-at",
+            "--approval-port",
+            "--history",
+            "--archive-url",
+            "--close-windows-s");
 
     /** Makes this process the first of {@code --processes} generators. */
     void divideLoad() {
@@ -39,8 +34,8 @@ record ProcessDivision(BenchOptions options) {
                 && options.workload == Workload.SCHEME
                 && options.getGroup().count() == 1) {
             int bankCount = options.getParticipantCount();
-            long descriptorCount =
-                    BankPopulation.estimateDescriptorCount(bankCount, options.getMaxRate(Workload.SCHEME));
+            long descriptorCount = BankPopulation.estimateDescriptorCount(
+                    bankCount, options.getMaxRate(Workload.SCHEME), options.protocol == Protocol.ISO20022);
             options.processCount = Math.clamp(
                     Math.ceilDiv(descriptorCount, ProcessCounters.getDescriptorLimit()),
                     1,
@@ -57,8 +52,9 @@ record ProcessDivision(BenchOptions options) {
     List<List<String>> createChildArguments(CommandLine.ParseResult parsed, Path clusterFile) {
         List<String> common = new ArrayList<>(List.of("--cluster=" + clusterFile, "--start-at=" + options.startTime));
         for (OptionSpec option : parsed.matchedOptionsSet()) {
-            if (INHERITED_OPTIONS.contains(option.longestName())) {
-                option.originalStringValues().forEach(value -> common.add(option.longestName() + "=" + value));
+            String name = option.longestName();
+            if (!OWN_OPTIONS.contains(name) && !BenchOptions.LOCAL_CLUSTER_OPTIONS.contains(name)) {
+                option.originalStringValues().forEach(value -> common.add(name + "=" + value));
             }
         }
         List<List<String>> argumentsByChild = new ArrayList<>();

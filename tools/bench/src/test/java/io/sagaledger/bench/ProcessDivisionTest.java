@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ProcessDivisionTest {
@@ -46,6 +48,37 @@ class ProcessDivisionTest {
         assertThat(division.getReportedPhases(scenarios.getFirst()))
                 .extracting(Phase::rate)
                 .containsExactly(900.0, 1800.0);
+    }
+
+    /** F532. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--protocol=iso20022",
+                "--caps=half-used",
+                "--aliases=both",
+                "--transaction-ids",
+                "--pull-fraction=1"
+            })
+    void givesChildrenTheOptionsOfTheBanks(String option) {
+        var parent = new BenchOptions();
+        CommandLine.ParseResult parsed = parseOptions(
+                parent, new String[] {"--workload=scheme", "--processes=2", "--close-windows-s=5", "--tls", option});
+        var division = new ProcessDivision(parent);
+        division.divideLoad();
+        var child = new BenchOptions();
+        parseOptions(
+                child,
+                division.createChildArguments(parsed, Path.of("cluster.json"))
+                        .getFirst()
+                        .toArray(String[]::new));
+
+        assertThat(child)
+                .usingRecursiveComparison()
+                .comparingOnlyFields("protocol", "caps", "aliases", "sendsTransactionIds", "pullFraction")
+                .isEqualTo(parent);
+        assertThat(child.windowSeconds).isNull();
+        assertThat(child.tls).isFalse();
     }
 
     private static CommandLine.ParseResult parseOptions(BenchOptions options, String[] arguments) {

@@ -23,6 +23,9 @@ public final class BankPopulation {
     /** An event stream and idle HTTP/1.1 connections, and per site either two streams or the connections to the endpoint. */
     private static final int DESCRIPTORS_PER_BANK = 15;
 
+    /** Every such bank has per site a message stream, a batch of acknowledgements and a connection for verdicts. */
+    private static final int DESCRIPTORS_PER_ISO_BANK = 25;
+
     /** The HTTP/1.1 requests and the posts that wait for a verdict. */
     private static final double DESCRIPTORS_PER_PAYMENT_PER_SECOND = 0.35;
 
@@ -86,8 +89,9 @@ public final class BankPopulation {
     }
 
     /** Returns about twice the connections that all generators together have at that rate, because a fault adds many. */
-    public static long estimateDescriptorCount(int bankCount, double rate) {
-        return Math.round(bankCount * DESCRIPTORS_PER_BANK + rate * DESCRIPTORS_PER_PAYMENT_PER_SECOND);
+    public static long estimateDescriptorCount(int bankCount, double rate, boolean iso20022) {
+        return Math.round(bankCount * (iso20022 ? DESCRIPTORS_PER_ISO_BANK : DESCRIPTORS_PER_BANK)
+                + rate * DESCRIPTORS_PER_PAYMENT_PER_SECOND);
     }
 
     /** Returns the fraction of all payments that this generator sends. */
