@@ -9,7 +9,7 @@ A pacs.008 or pacs.004 was valid for half of the current `key_hours`, but raisin
 
 ## Fix
 
-The validity is at most 12 hours on either side of `CreDtTm`, which every period of 24 hours or more covers. [F681](F681-raised-short-key-period-revives-messages.md) remains for shorter periods.
+The validity is at most 12 hours on either side of `CreDtTm`, which every period of 24 hours or more covers. [F681](F681-raised-short-key-period-revives-messages.md) covers shorter periods.
 A constant 30 minutes would cover those too, but would refuse files and local times without an offset.
 
 ## Test

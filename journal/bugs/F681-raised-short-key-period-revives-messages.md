@@ -1,12 +1,23 @@
 # F681: Raising a key period below 24 hours makes expired messages valid again
 
-It is the open remainder of [F680](F680-longer-key-period-revives-messages.md). With `key_hours` 1, a pacs.008 of two hours ago gets `DT01`. After a change to 24, the gateway submits it.
-If the nodes have dropped the key and the claim of an earlier copy, it pays again; that step was not reproduced. The exposure ends 24 hours after the change at the latest.
+It was the remainder of [F680](F680-longer-key-period-revives-messages.md). With `key_hours` 1, a pacs.008 of two hours ago gets `DT01`. After a change to 24, the gateway submitted it.
+If the nodes had dropped the key and the claim of an earlier copy, it would have paid again; that step was not reproduced.
+
+Lowering the period had the same effect. A message that is dated 11 hours ahead, as a local time without an offset can be, pays at once under a period of 24 hours. Under one of 1 hour it was valid again 11 hours later, when its key had expired.
 
 ## Cause
 
-`Retention` does not record which keys an earlier period has let expire. It should store the key cutoff of the last increase, and `MessageValidity` should refuse a message that was valid before that time.
+`Retention` did not record what earlier periods had permitted.
 
-## Test
+## Fix
 
-`IsoEndpointTest.keepsAMessageExpiredAfterAKeyPeriodBelowOneDayIsRaised` is expected to fail.
+From feature level 5 the control shard stores a `ReplayGuard` in `Retention`, and sends it to the other shards as a snapshot of the settings.
+
+| Change below 24 hours | Rule |
+|---|---|
+| Raised | A message that had expired stays expired. |
+| Lowered, and a participant has a BIC | Keys last 24 hours for one more day. Refusing the messages that may have paid would have refused all new ones for 12 hours. |
+
+## Tests
+
+`ReplayGuardTest`, and `IsoEndpointTest.keepsAMessageExpiredAfterAKeyPeriodBelowOneDayIsRaised`.

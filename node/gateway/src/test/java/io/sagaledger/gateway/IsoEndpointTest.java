@@ -2,17 +2,16 @@ package io.sagaledger.gateway;
 
 import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Patch;
 import io.sagaledger.model.Problems;
+import io.sagaledger.model.ReplayGuard;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
-import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import java.net.http.HttpResponse;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The limits and the temporary errors of {@code POST /v1/iso20022}. Each test also checks that it releases its memory. */
 class IsoEndpointTest extends GatewayTestBase {
@@ -105,22 +103,22 @@ class IsoEndpointTest extends GatewayTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "F681", withExceptions = MultipleFailuresError.class)
     void keepsAMessageExpiredAfterAKeyPeriodBelowOneDayIsRaised() throws Exception {
         setKeyHours(1);
         assertThat(sendOldMessage(2)).contains("DT01");
         setKeyHours(24);
         restartGateway(GatewayLimits.DEFAULT, null);
 
-        String report = sendOldMessage(2);
-
-        assertThat(report).contains("<TxSts>");
-        assertAll(() -> assertThat(report).contains("DT01"));
+        assertThat(sendOldMessage(2)).contains("DT01", "had expired before key_hours was raised");
+        assertThat(sendOldMessage(0)).contains("ACSC");
     }
 
     private void setKeyHours(int keyHours) {
-        backend.confirmedSettings =
-                new PutRetention(keyHours, keyHours, Patch.ofAbsent()).applyTo(backend.confirmedSettings);
+        Retention previous = Objects.requireNonNullElse(backend.confirmedSettings.retention(), Retention.DEFAULT);
+        ReplayGuard guard =
+                previous.replayGuard().recordChange(previous.keyHours(), keyHours, backend.getLogTimeMillis(), true);
+        backend.confirmedSettings = backend.confirmedSettings.withRetention(
+                Retention.createDefault(keyHours).withReplayGuard(guard));
     }
 
     /** Sends a pacs.008 whose transaction id the shards do not know, as after the deletion of its claim. */

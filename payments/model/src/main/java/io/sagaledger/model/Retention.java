@@ -23,7 +23,8 @@ public record Retention(
         long restoreMillis,
         long backupMillis,
         boolean setByOperator,
-        @Nullable String archiveUrl) {
+        @Nullable String archiveUrl,
+        ReplayGuard replayGuard) {
     public static final int FOREVER = 0;
     public static final int HOURS_PER_DAY = 24;
     public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, 0, false);
@@ -34,6 +35,9 @@ public record Retention(
     /** Set in the encoded flags if {@code archiveUrl} follows. Level 2 ends at the flags. */
     private static final int HAS_ARCHIVE_URL = 2;
 
+    /** Set in the encoded flags if {@code replayGuard} follows, which levels below 5 lack. */
+    private static final int HAS_REPLAY_GUARD = 4;
+
     /** Creates a retention without an archive. */
     public Retention(
             int keyHours,
@@ -42,7 +46,15 @@ public record Retention(
             long restoreMillis,
             long backupMillis,
             boolean setByOperator) {
-        this(keyHours, localHistoryHours, historyHours, restoreMillis, backupMillis, setByOperator, null);
+        this(
+                keyHours,
+                localHistoryHours,
+                historyHours,
+                restoreMillis,
+                backupMillis,
+                setByOperator,
+                null,
+                ReplayGuard.NONE);
     }
 
     /** Returns the retention of a node whose configuration has {@code retentionHours}, or lacks that key if it is null. */
@@ -54,14 +66,41 @@ public record Retention(
 
     public Retention withArchiveUrl(@Nullable String url) {
         return new Retention(
-                keyHours, localHistoryHours, historyHours, restoreMillis, backupMillis, setByOperator, url);
+                keyHours,
+                localHistoryHours,
+                historyHours,
+                restoreMillis,
+                backupMillis,
+                setByOperator,
+                url,
+                replayGuard);
+    }
+
+    public Retention withReplayGuard(ReplayGuard guard) {
+        return new Retention(
+                keyHours,
+                localHistoryHours,
+                historyHours,
+                restoreMillis,
+                backupMillis,
+                setByOperator,
+                archiveUrl,
+                guard);
     }
 
     /** Returns this retention with history for ever, unless the operator set its period. A node's configuration deletes nothing. */
     public Retention withoutImplicitDeletion() {
         return setByOperator || historyHours == FOREVER
                 ? this
-                : new Retention(keyHours, localHistoryHours, FOREVER, restoreMillis, backupMillis, false, archiveUrl);
+                : new Retention(
+                        keyHours,
+                        localHistoryHours,
+                        FOREVER,
+                        restoreMillis,
+                        backupMillis,
+                        false,
+                        archiveUrl,
+                        replayGuard);
     }
 
     /** Returns this retention with every period at least {@code minHours}. */
@@ -73,7 +112,8 @@ public record Retention(
                 restoreMillis,
                 backupMillis,
                 setByOperator,
-                archiveUrl);
+                archiveUrl,
+                replayGuard);
     }
 
     /** Returns the retention of a cluster that is restored at {@code nowMillis} from a backup of this one at {@code cutMillis}. */
@@ -81,13 +121,22 @@ public record Retention(
         // The source may itself have been restored, and still remember the keys of its backup.
         long keyTimeMillis = getKeyCutoffMillis(cutMillis) + TimeUnit.HOURS.toMillis(keyHours);
         return new Retention(
-                keyHours, localHistoryHours, historyHours, nowMillis, keyTimeMillis, setByOperator, archiveUrl);
+                keyHours,
+                localHistoryHours,
+                historyHours,
+                nowMillis,
+                keyTimeMillis,
+                setByOperator,
+                archiveUrl,
+                replayGuard);
     }
 
     /** Returns the log time before which keys are forgotten at {@code timeMillis}. */
     public long getKeyCutoffMillis(long timeMillis) {
         long periodMillis = TimeUnit.HOURS.toMillis(keyHours);
-        return (timeMillis - periodMillis > restoreMillis ? timeMillis : backupMillis) - periodMillis;
+        return Math.min(
+                (timeMillis - periodMillis > restoreMillis ? timeMillis : backupMillis) - periodMillis,
+                replayGuard.getMaxKeyCutoffMillis(timeMillis));
     }
 
     /** Like {@link #getKeyCutoffMillis}, for the claims of transaction ids. A key counts from the end of its transfer, and must not outlive its claim. */
@@ -108,9 +157,15 @@ public record Retention(
         writer.writeVarLong(historyHours);
         writer.writeVarLong(restoreMillis);
         writer.writeVarLong(backupMillis);
-        writer.writeVarLong((setByOperator ? SET_BY_OPERATOR : 0) | (archiveUrl == null ? 0 : HAS_ARCHIVE_URL));
+        boolean hasReplayGuard = !replayGuard.equals(ReplayGuard.NONE);
+        writer.writeVarLong((setByOperator ? SET_BY_OPERATOR : 0)
+                | (archiveUrl == null ? 0 : HAS_ARCHIVE_URL)
+                | (hasReplayGuard ? HAS_REPLAY_GUARD : 0));
         if (archiveUrl != null) {
             writer.writeString(archiveUrl);
+        }
+        if (hasReplayGuard) {
+            replayGuard.writeTo(writer);
         }
     }
 
@@ -128,6 +183,7 @@ public record Retention(
                 restoreMillis,
                 backupMillis,
                 (flags & SET_BY_OPERATOR) != 0,
-                (flags & HAS_ARCHIVE_URL) == 0 ? null : reader.readString());
+                (flags & HAS_ARCHIVE_URL) == 0 ? null : reader.readString(),
+                (flags & HAS_REPLAY_GUARD) == 0 ? ReplayGuard.NONE : ReplayGuard.readFrom(reader));
     }
 }

@@ -13,6 +13,7 @@ import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Quotas;
+import io.sagaledger.model.ReplayGuard;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
@@ -23,6 +24,7 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -133,11 +135,36 @@ public final class ReplicatedSettings {
         if (leadVersionCount > 0 && leadVersionCount <= MAX_AWAITED_VERSION_COUNT) {
             return null;
         }
+        Retention previousRetention = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
         changeSettings(write);
         Settings excerpt = write.selectExcerpt(settings);
         excerpt.tokens().values().forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
-        outputs.broadcastChange(write);
+        if (updateReplayGuard(previousRetention, timeMillis)) {
+            // The guard depends on this shard's time, which the write does not carry.
+            outputs.broadcastSnapshot(settings);
+        } else {
+            outputs.broadcastChange(write);
+        }
         return new Response.SettingsExcerpt(excerpt);
+    }
+
+    /** Returns whether the change from {@code previous} has changed the {@link ReplayGuard}. */
+    private boolean updateReplayGuard(Retention previous, long timeMillis) {
+        Retention retention = settings.retention();
+        if (retention == null
+                || retention.keyHours() == previous.keyHours()
+                || outputs.getFeatureLevel() < FeatureLevel.LEVEL_5) {
+            return false;
+        }
+        boolean hasBic = settings.participants().values().stream()
+                .anyMatch(participant -> participant.delivery().bic() != null);
+        ReplayGuard guard =
+                retention.replayGuard().recordChange(previous.keyHours(), retention.keyHours(), timeMillis, hasBic);
+        if (guard.equals(retention.replayGuard())) {
+            return false;
+        }
+        replaceSettings(settings.withRetention(retention.withReplayGuard(guard)));
+        return true;
     }
 
     /** Applies the control shard's change on an account shard. */

@@ -144,7 +144,8 @@ public record PutRetention(
                 current.restoreMillis(),
                 current.backupMillis(),
                 true,
-                archiveUrl.applyTo(current.archiveUrl()));
+                archiveUrl.applyTo(current.archiveUrl()),
+                current.replayGuard());
     }
 
     @Override
