@@ -19,6 +19,7 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.window.CloseWindow;
 import io.sagaledger.replica.machine.Principal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,24 @@ class AuditLogTest {
         assertThat(readRecords(ListAuditLog.NEWEST).records())
                 .extracting(record -> record.action().name())
                 .containsExactly("create_account");
+    }
+
+    @Test
+    void recordsEachCloseThatOpensAWindowOnce() {
+        shard = WindowFixture.CONTROL_SHARD;
+        cluster.prepareRollback(shard).run();
+        WindowTest.reconcileWithAll(cluster, shard);
+
+        // After the forced recovery, the close of window 5 also closes the lost windows 1 to 4.
+        for (int window : new int[] {5, 5, 3, 6, 6}) {
+            assertThat(cluster.awaitResponse(ADMIN, new CloseWindow(window))).isInstanceOf(Response.Window.class);
+        }
+
+        Response.AuditRecords page = readRecords(ListAuditLog.NEWEST);
+        assertThat(page.records())
+                .extracting(record -> record.action().target())
+                .containsExactly("windows/6", "windows/5");
+        assertThat(page.nextOffset()).isZero();
     }
 
     @Test

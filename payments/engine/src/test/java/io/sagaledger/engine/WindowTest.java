@@ -350,7 +350,7 @@ class WindowTest {
         TestCluster.assertProblem(fixture.startClose(22).join(), ErrorCode.WINDOW_NOT_FOUND);
     }
 
-    private static void reconcileWithAll(TestCluster cluster, int shard) {
+    static void reconcileWithAll(TestCluster cluster, int shard) {
         int[] peers = IntStream.rangeClosed(0, CONTROL_SHARD)
                 .filter(peer -> peer != shard)
                 .toArray();

@@ -36,7 +36,7 @@ final class AuditLog {
                 && !isRepeatedCreation(request)
                 && !(request instanceof BookSettlement settlement
                         && new CapOperations(state).findOriginal(settlement) != null)
-                && !(request instanceof CloseWindow close && close.window() != state.windowRegistry.getOpenWindow());
+                && !(request instanceof CloseWindow close && close.window() < state.windowRegistry.getOpenWindow());
     }
 
     /** The account's id serves as the key, so a creation of an existing account is a retry or is refused. */
