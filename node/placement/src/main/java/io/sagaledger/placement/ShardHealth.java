@@ -5,6 +5,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.ShardStatus;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The statuses of those replicas of {@code shard} that answered. */
@@ -28,12 +29,18 @@ record ShardHealth(int shard, List<ShardStatus> replicas) {
 
     /** Returns whether three healthy replicas that are neither drained nor moving reach each other without the site of {@code node}. */
     boolean hasMajorityWithout(int node, ClusterMap map) {
-        return hasConnectedSubset(listRemainingReplicas(node, map), NodeIds.QUORUM_SIZE);
+        return hasConnectedSubset(listRemainingReplicas(node, map, ShardHealth::isHealthy), NodeIds.QUORUM_SIZE);
     }
 
     void checkMajorityWithout(int node, ClusterMap map) {
         if (!hasMajorityWithout(node, map)) {
-            List<String> remainingNodes = listRemainingReplicas(node, map).stream()
+            if (hasConnectedSubset(listRemainingReplicas(node, map, ShardStatus::serving), NodeIds.QUORUM_SIZE)) {
+                throw new PlacementException(
+                        ErrorCode.NO_QUORUM,
+                        "shard=%d is changing owners, so its health is unknown. The request had no effect."
+                                .formatted(shard));
+            }
+            List<String> remainingNodes = listRemainingReplicas(node, map, ShardHealth::isHealthy).stream()
                     .map(replica -> NodeIds.format(replica.node()))
                     .toList();
             throw new PlacementException(
@@ -43,10 +50,10 @@ record ShardHealth(int shard, List<ShardStatus> replicas) {
         }
     }
 
-    private List<ShardStatus> listRemainingReplicas(int node, ClusterMap map) {
+    private List<ShardStatus> listRemainingReplicas(int node, ClusterMap map, Predicate<ShardStatus> isUsable) {
         ClusterMap.Move move = map.moves().get(shard);
         return replicas.stream()
-                .filter(replica -> isHealthy(replica) && NodeIds.getSite(replica.node()) != NodeIds.getSite(node))
+                .filter(replica -> isUsable.test(replica) && NodeIds.getSite(replica.node()) != NodeIds.getSite(node))
                 .filter(replica -> map.hasReplica(shard, replica.node())
                         && !map.drainedNodes().contains(replica.node()))
                 .filter(replica -> move == null || move.source() != replica.node())

@@ -3,10 +3,14 @@ package io.sagaledger.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.placement.PlacementException;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Nanos;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,6 +42,32 @@ class PlannedWorkScenarioTest {
             scenario.cutOneWay("s2n2", "s4n2", "s5n2");
             scenario.cutOneWay("s3n2", "s4n2", "s5n2");
             assertThat(requestChange(scenario, drainNodes("s1n2"))).contains("without a working majority");
+        }
+    }
+
+    /** The first drain starts handovers, during which no replica of a shard knows an owner. */
+    @Test
+    void refusesADrainDuringAHandoverOnlyWithARetryableError() {
+        try (var scenario = createScenario()) {
+            assertThat(requestChange(scenario, drainNodes("s1n1", "s1n2"))).isEmpty();
+            List<PlacementException> refusals = new ArrayList<>();
+
+            for (int count = 0; count < 200; count++) {
+                scenario.getNode("s2n1")
+                        .findProcess()
+                        .changePlacement(agent -> drainNodes("s3n1", "s3n2")
+                                .apply(agent)
+                                .whenComplete((_, failure) -> {
+                                    if (failure != null) {
+                                        refusals.add((PlacementException) failure.getCause());
+                                    }
+                                }));
+                scenario.runFor(5 * Nanos.MILLISECOND);
+            }
+            scenario.runFor(5 * Nanos.SECOND);
+
+            assertThat(refusals).noneMatch(refusal -> refusal.getCode() == ErrorCode.INVALID_STATE);
+            assertThat(refusals).anyMatch(refusal -> refusal.getMessage().contains("is changing owners"));
         }
     }
 
