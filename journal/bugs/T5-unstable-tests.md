@@ -50,16 +50,25 @@ In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out a
 | `EventStreamTest.keepsReadingItsPositionWhileClientIsSlow` timed out in two runs | A trace showed that the stream can queue a shard's whole history from the feed before its client counts as slow. Only a position before the end counted as renewed. | The history precedes the stream, and each shard must renew its own position. |
 | `SagaledgerClientTest.repeatsAccountUpdateWithItsOwnKeyAfterAnUnknownOutcome` | The mock server recorded a batch without lines, which a failover before the send leaves. | It ignores those. |
 | `NodeTest.answersOpenRequestBeforeGracefulStopEnds` got `no_quorum` | Inferred: the earlier invocation's `cancel` notice started the stop before the request arrived. | Only an `approve` line starts it. |
-| `FailoverTest.leavesANodeThatAnswersNoQuorum` timed out | Inferred: its mock passes `/readyz` while it refuses every request, so a probe can select it again before each retry. | None |
+| `FailoverTest.leavesANodeThatAnswersNoQuorum` timed out | Inferred: its mock passes `/readyz` while it refuses every request, so a probe can select it again before each retry. | The mock fails its probes after its first refusal, as a node does, and may get at most two attempts. |
 | `HandshakeFailureTest` got a broken pipe, `ConfigChangeTest` timed out while it started nodes, and `DescriptorLimitTest` saw no ready node | Unknown. They passed in the next run. | None |
 
 ## `ClusterCommandTest.drainPersistsAcrossARestart`
 
 It failed once, on `9f09c77a` at a load average near 95. `cluster drain s2` got 409, because no replica of shard 0 counted as healthy, the local one included. The preceding test had just removed a node that was the
 destination of that shard's move. `ShardHealth` counts no replica while its shard changes owners, so a planned handover probably coincided with the check. The nodes' logs were not kept, so that is unproven.
-The refusal has no effect, but its message misleads. A fix to try: `ControlClient.commitChange` repeats the query for a second while replicas serve without an owner.
+The simulator reproduced that refusal, which is fixed as [F721](F721-drain-refused-during-a-handover.md).
 
 ## `S3ObjectStoreTest.namesMissingObject`
 
 It failed once, on `fe611c3b`, whose archive module is that of earlier passing runs: an object could be read after its deletion. The case took 13.7 s. Probably its upload timed out and was repeated, and the test's server
 completed the first attempt after the deletion. The server's log was not kept.
+
+## The first page of the audit log
+
+`WindowProcessTest` found no `close_window` record in one run. It pays with the operator's token every millisecond until the close ends, and each such payment has an audit record. A page has at most
+166 records of one of six shards, so a close that took about 200 ms moved its own record to the second page. With at least 300 payments, the test failed with the same message. It now sends those, and reads all pages.
+
+`PullProcessTest.runsTheExampleBankAndRecordsTheOperatorsChanges` had the same mistake: it repeats a payment while its bank is offline, and read 50 records. The other readers of one page follow at most ten writes.
+
+Two races were found by reading. `AliasApiTest` asserted on an empty list if its update ended before its first payment, and `TransactionIdApiTest` paid a bank without waiting for its stream.

@@ -245,10 +245,10 @@ class AliasApiTest {
 
         List<CompletableFuture<Transfer>> payments = new ArrayList<>();
         CompletableFuture<Alias> move = client.updateAlias(alias, 43_051);
-        while (!move.isDone()) {
+        do {
             payments.add(client.createTransfer(new NewTransfer("busy-" + payments.size(), 43_059, alias, 1)));
             Thread.sleep(2);
-        }
+        } while (!move.isDone());
         Transfer hold = client.createHold(new NewTransfer("hold", 43_059, alias, 1).withTimeout(Duration.ofMinutes(1)))
                 .join();
 

@@ -13,7 +13,6 @@ import io.sagaledger.devcluster.NetworkProfile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +55,7 @@ class AuditLogProcessTest {
             cluster.stopProcesses();
             cluster.startNodes();
 
-            List<AuditLogPage.Entry> records = readAllRecords(client);
+            List<AuditLogPage.Entry> records = AuditRecords.readAllRecords(client);
 
             assertThat(records)
                     .extracting(record -> Instant.parse(record.time()))
@@ -87,16 +86,5 @@ class AuditLogProcessTest {
                         .isEqualTo("invalid_request");
             }
         }
-    }
-
-    private static List<AuditLogPage.Entry> readAllRecords(SagaledgerClient client) {
-        List<AuditLogPage.Entry> records = new ArrayList<>();
-        String cursor = null;
-        do {
-            AuditLogPage page = client.listAuditLog(200, cursor).join();
-            records.addAll(page.records());
-            cursor = page.nextCursor();
-        } while (cursor != null);
-        return records;
     }
 }

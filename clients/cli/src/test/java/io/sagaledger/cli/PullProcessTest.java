@@ -242,7 +242,7 @@ class PullProcessTest implements MessageHandler {
         operator.revokeToken(name, token.id()).join();
 
         assertThat(exitCode.get()).isEqualTo(1);
-        assertThat(operator.listAuditLog(50, null).join().records())
+        assertThat(AuditRecords.readAllRecords(operator))
                 .filteredOn(record -> record.target().equals("participants/" + name))
                 .extracting(record -> record.action() + " " + new TreeMap<>(record.details()))
                 .contains(

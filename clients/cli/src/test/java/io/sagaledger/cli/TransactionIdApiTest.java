@@ -183,7 +183,8 @@ class TransactionIdApiTest {
                 + Instant.now().plusSeconds(600) + " --payer ";
 
         try (var payeeClient = createClient(payee);
-                var _ = payeeClient.openMessageConsumer(handler)) {
+                var consumer = payeeClient.openMessageConsumer(handler)) {
+            consumer.awaitConnection();
             assertThat(runCommand(0, create + 46_050)).contains("=TX/1");
             assertThat(runCommand(3, create + 46_051)).contains("duplicate_transaction");
             assertThat(List.of(messageIds.take(), messageIds.take())).containsExactly("=TX/1", "CREDITED =TX/1");

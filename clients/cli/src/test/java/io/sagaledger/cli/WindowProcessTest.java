@@ -24,6 +24,9 @@ class WindowProcessTest {
     private static final long PAYER = 66_000;
     private static final long PAYEE = 66_001;
 
+    /** Exceeds a page of the audit log, as the load during a slow close does. */
+    private static final int MIN_PAYMENT_COUNT = 300;
+
     @Test
     void closesWindowsUnderLoadWhoseTotalsEqualTheirExports(@TempDir Path directory) throws Exception {
         LocalCluster cluster = SharedCluster.getReadyCluster();
@@ -41,7 +44,7 @@ class WindowProcessTest {
                     .join();
             List<CompletableFuture<Transfer>> payments = new ArrayList<>();
             CompletableFuture<Window> close = client.closeWindow(id);
-            while (!close.isDone()) {
+            while (!close.isDone() || payments.size() < MIN_PAYMENT_COUNT) {
                 payments.add(client.createTransfer(new NewTransfer("load-" + payments.size(), PAYER, PAYEE, 1)));
                 Thread.sleep(1);
             }
@@ -75,7 +78,7 @@ class WindowProcessTest {
                             + files.exportTable(
                                     "entries.csv", "--type=entries", "--participant=window-south", "--window=" + id)))
                     .containsExactly(expected);
-            assertThat(client.listAuditLog(200, null).join().records())
+            assertThat(AuditRecords.readAllRecords(client))
                     .filteredOn(record -> record.target().equals("windows/" + id))
                     .extracting(AuditLogPage.Entry::action)
                     .containsExactly("close_window");

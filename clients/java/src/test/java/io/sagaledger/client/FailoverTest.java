@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FailoverTest {
@@ -29,16 +31,25 @@ class FailoverTest {
     private static final String NOTE = "x".repeat(2_000);
     private static final MockNode.Response NO_QUORUM = new MockNode.Response(503, "{\"code\":\"no_quorum\"}");
 
-    @Test
-    void leavesANodeThatAnswersNoQuorum() throws Exception {
-        try (var isolated = new MockNode(request -> NO_QUORUM);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesANodeThatAnswersNoQuorum(boolean usesBatch) throws Exception {
+        var isolatedNode = new AtomicReference<MockNode>();
+        // Like a real node, it fails its probes once it has lost the quorum.
+        MockNode.Handler refusal = request -> {
+            isolatedNode.get().setReady(false);
+            return NO_QUORUM;
+        };
+        try (var isolated = new MockNode(refusal);
                 var healthy = new MockNode(request -> MockNode.COMPLETED);
-                var batchClient = createClient(isolated.getUrl(), healthy.getUrl());
-                var requestClient = createClient(isolated.getUrl(), healthy.getUrl())) {
-            batchClient.createTransfer(TRANSFER).join();
-            requestClient.createToken("bank").join();
+                var client = createClient(isolated.getUrl(), healthy.getUrl())) {
+            isolatedNode.set(isolated);
 
-            assertThat(healthy.getKeys()).contains("key", "");
+            (usesBatch ? client.createTransfer(TRANSFER) : client.createToken("bank")).join();
+
+            assertThat(healthy.getKeys()).contains(usesBatch ? "key" : "");
+            // A probe that succeeded before the first refusal can arrive after it, and allows a second attempt.
+            assertThat(isolated.getRequests()).hasSizeLessThanOrEqualTo(2);
         }
     }
 
