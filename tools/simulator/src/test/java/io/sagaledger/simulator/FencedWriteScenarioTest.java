@@ -2,6 +2,7 @@ package io.sagaledger.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
@@ -9,8 +10,11 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.simulator.history.Operation;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FencedWriteScenarioTest {
     @Test
@@ -33,6 +37,46 @@ class FencedWriteScenarioTest {
 
             assertThat(((Response.Account) scenario.executeRequest("s1n1", new GetAccount(account, true))).status())
                     .isEqualTo(AccountStatus.FROZEN);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s2n1, s5n1", "s5n1, s2n1", "s3n1, s4n1", "s4n1, s3n1"})
+    void appliesTheUpdatesThatWaitForATakeoverInTheOrderOfTheirArrival(String firstNode, String secondNode) {
+        try (var scenario = new Scenario(1)) {
+            long account = scenario.createAccount(0);
+            long deadlineMillis = computeDeadlineMillis(scenario, account, "first");
+            var reopen = new UpdateAccount(account, AccountStatus.OPEN, null);
+            scenario.isolateNodes("s1n1");
+
+            Operation first = scenario.submitRequest(firstNode, new FencedWrite(reopen, deadlineMillis, null));
+            scenario.runFor(TimeUnit.MILLISECONDS.toNanos(500));
+            Operation second = scenario.submitRequest(secondNode, new FencedWrite(reopen, deadlineMillis + 500, "key"));
+
+            assertThat(scenario.awaitResponse(first)).isInstanceOf(Response.Account.class);
+            assertThat(scenario.awaitResponse(second)).isInstanceOf(Response.Account.class);
+        }
+    }
+
+    @Test
+    void appliesAnUpdateWhoseDeadlineIsShortlyAfterATakeover() {
+        try (var scenario = new Scenario(1)) {
+            long account = scenario.createAccount(0);
+            long startMillis = computeDeadlineMillis(scenario, account, "first") - FencedWrite.TIMEOUT_MILLIS;
+            long startNanos = scenario.cluster.getScheduler().getNowNanos();
+            long epoch = scenario.getStatus("s2n1", 0).epoch();
+            scenario.isolateNodes("s1n1");
+            scenario.runUntil(
+                    () -> scenario.getStatus("s2n1", 0).epoch() > epoch
+                            && scenario.getStatus("s2n1", 0).ownerSite() != NodeIds.NONE,
+                    Scenario.TIMEOUT_NANOS);
+            long nowMillis = startMillis
+                    + TimeUnit.NANOSECONDS.toMillis(
+                            scenario.cluster.getScheduler().getNowNanos() - startNanos);
+            var update = new FencedWrite(new UpdateAccount(account, AccountStatus.OPEN, null), nowMillis + 500, null);
+
+            assertThat(scenario.awaitResponse(scenario.submitRequest("s2n1", update)))
+                    .isInstanceOf(Response.Account.class);
         }
     }
 

@@ -4,6 +4,8 @@ import io.sagaledger.codec.ByteWriter;
 
 /** A request to the state machine, as far as routing, admission and deduplication must know it. */
 public interface MachineRequest {
+    long NOT_FENCED = Long.MAX_VALUE;
+
     WorkClass getWorkClass();
 
     Idempotency getIdempotency();
@@ -16,6 +18,11 @@ public interface MachineRequest {
     /** Returns the size of a write, in multiples of the smallest one. */
     default int getWeight() {
         return 1;
+    }
+
+    /** Returns the log time from which an update is refused, as it is after an update with a later deadline, or {@link #NOT_FENCED}. */
+    default long getFenceDeadlineMillis() {
+        return NOT_FENCED;
     }
 
     /** Returns whether a read must reflect every previously acknowledged write. */

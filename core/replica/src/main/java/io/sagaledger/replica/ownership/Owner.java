@@ -51,6 +51,7 @@ final class Owner implements CallOwner, ChannelProposer {
     private final KeyDeduplicator keys;
     private final ReconciliationGuard reconciliation;
     private final TimerPacer timers;
+    private final TakeoverQueue takeoverQueue;
     private final WriteReserve reserve = new WriteReserve();
 
     /** Internal writes that wait for a reconciliation. The next owner would repeat the calls that they answer. */
@@ -76,6 +77,7 @@ final class Owner implements CallOwner, ChannelProposer {
         this.storageFaults = storageFaults;
         this.epoch = epoch;
         startNanos = context.getNowNanos();
+        takeoverQueue = new TakeoverQueue(startNanos);
         entry = new EntryBuilder(context.getProtocol());
         this.keys = new KeyDeduplicator(ports, entry, this::checkNewWrite, storageFaults);
         timers = new TimerPacer(context.getTopology().sharding().shardCount());
@@ -141,16 +143,30 @@ final class Owner implements CallOwner, ChannelProposer {
             return;
         }
         admitting = true;
+        admitQueuedUpdates();
         // A refusal's callback can submit another write.
         for (int start = 0; start < receivedCount; ) {
             int end = Math.min(receivedCount, start + MAX_RECEIVED_COUNT);
             keys.prefetchKeys(receivedWrites, start, end);
             for (; start < end; start++) {
-                admitWrite(receivedWrites.get(start));
+                ForwardedWrite forwarded = receivedWrites.get(start);
+                if (!takeoverQueue.tryAddWrite(forwarded, context.getNowNanos())) {
+                    admitWrite(forwarded);
+                }
             }
         }
         receivedCount = 0;
         admitting = false;
+    }
+
+    private void admitQueuedUpdates() {
+        while (!takeoverQueue.isEmpty()) {
+            ForwardedWrite update = takeoverQueue.pollDueWrite(context.getNowNanos(), context.getClusterTimeMillis());
+            if (update == null) {
+                return;
+            }
+            admitWrite(update);
+        }
     }
 
     private void admitWrite(ForwardedWrite forwarded) {
@@ -286,6 +302,9 @@ final class Owner implements CallOwner, ChannelProposer {
             List<MachineRequest> writes = blockedWrites;
             blockedWrites = new ArrayList<>();
             writes.forEach(this::addInternalWrite);
+        }
+        if (!takeoverQueue.isEmpty()) {
+            admitReceivedWrites();
         }
         fireTimers();
     }

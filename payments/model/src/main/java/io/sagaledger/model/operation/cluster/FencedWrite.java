@@ -59,6 +59,11 @@ public record FencedWrite(
         return write.getWorkClass();
     }
 
+    @Override
+    public long getFenceDeadlineMillis() {
+        return deadlineMillis;
+    }
+
     /** Without a key, an interrupted attempt could still be applied after its repetition was acknowledged. */
     @Override
     public Idempotency getIdempotency() {
