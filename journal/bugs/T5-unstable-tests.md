@@ -51,7 +51,8 @@ In an earlier, incomplete run, `TutorialTest` and `BackupRepairTest` timed out a
 | `SagaledgerClientTest.repeatsAccountUpdateWithItsOwnKeyAfterAnUnknownOutcome` | The mock server recorded a batch without lines, which a failover before the send leaves. | It ignores those. |
 | `NodeTest.answersOpenRequestBeforeGracefulStopEnds` got `no_quorum` | Inferred: the earlier invocation's `cancel` notice started the stop before the request arrived. | Only an `approve` line starts it. |
 | `FailoverTest.leavesANodeThatAnswersNoQuorum` timed out | Inferred: its mock passes `/readyz` while it refuses every request, so a probe can select it again before each retry. | The mock fails its probes after its first refusal, as a node does, and may get at most two attempts. |
-| `HandshakeFailureTest` got a broken pipe, `ConfigChangeTest` timed out while it started nodes, and `DescriptorLimitTest` saw no ready node | Unknown. They passed in the next run. | None |
+| `HandshakeFailureTest` got a broken pipe | Inferred: the JVM's first handshake outlasted the client's connect timeout of 2 s. | The class completes one handshake first. |
+| `ConfigChangeTest` timed out while it started nodes, and `DescriptorLimitTest` saw no ready node | Unknown. They passed in the next run. | None |
 
 ## `ClusterCommandTest.drainPersistsAcrossARestart`
 
@@ -72,3 +73,8 @@ completed the first attempt after the deletion. The server's log was not kept.
 `PullProcessTest.runsTheExampleBankAndRecordsTheOperatorsChanges` had the same mistake: it repeats a payment while its bank is offline, and read 50 records. The other readers of one page follow at most ten writes.
 
 Two races were found by reading. `AliasApiTest` asserted on an empty list if its update ended before its first payment, and `TransactionIdApiTest` paid a bank without waiting for its stream.
+
+## Ports of other programs
+
+Five tests chose a port for SeaweedFS, Prometheus or a proxy by binding port 0 and closing the socket. Until the program had started, the kernel could give that port to any concurrent test. No failure is known to have
+this cause. The tests now leave the port in `TIME_WAIT`. With a range of 200 ports, 92 of 5,000 later binds got a closed port again, and none got one in `TIME_WAIT`.

@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -67,9 +66,7 @@ class HaproxyConfigTest {
     /** Omits the lines that match {@code omittedPattern}, and those of TLS and of the other sites. */
     private void startProxy(String omittedPattern) throws Exception {
         startNode(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        port = LoopbackPorts.reservePort();
         String config = Files.readString(Path.of("../../deploy/haproxy.cfg"))
                 .replace(":7000", ":" + port)
                 .replaceAll("(?m)^ *(server s[2-5]|default-server ssl) .*\n", "")

@@ -61,10 +61,7 @@ class NginxTruncationTest {
     private int runTruncatedBatch(long payer, String directives) throws Exception {
         cluster.startNodes();
         ClusterFile.Node node = cluster.getNodes().getLast();
-        int port;
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = LoopbackPorts.reservePort();
         URI proxyUrl = URI.create("http://127.0.0.1:" + port);
         String config = ReverseProxy.NGINX
                 .createConfig(port, node.url())

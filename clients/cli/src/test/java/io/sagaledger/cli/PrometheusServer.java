@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -39,10 +37,7 @@ final class PrometheusServer implements AutoCloseable {
                     static_configs:
                       - targets: %s
                 """.formatted(targets));
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = "127.0.0.1:" + LoopbackPorts.reservePort();
         process = new ProcessBuilder(
                         Executables.findExecutable("prometheus").getPath(),
                         "--config.file=prometheus.yml",

@@ -9,8 +9,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.LocalCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,9 +48,7 @@ class ReverseProxyTest {
     @BeforeParameterizedClassInvocation
     static void startProxy(ReverseProxy proxy) throws Exception {
         LocalCluster cluster = SharedCluster.getReadyCluster();
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            proxyUrl = URI.create("http://127.0.0.1:" + socket.getLocalPort());
-        }
+        proxyUrl = URI.create("http://127.0.0.1:" + LoopbackPorts.reservePort());
         proxyProcess = proxy.startProcess(
                 directory, proxyUrl.getPort(), cluster.getNodes().getFirst().url());
         operator = new ApiCaller(List.of(proxyUrl), cluster.readClusterFile().getOperatorToken());

@@ -68,6 +68,20 @@ class HandshakeFailureTest {
         trust.init(store);
         context = SSLContext.getInstance("TLS");
         context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        warmUpHandshake();
+    }
+
+    /** The client's connect timeout includes the handshake, and a JVM's first one loads hundreds of classes. */
+    private static void warmUpHandshake() throws Exception {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var client = (SSLSocket)
+                        context.getSocketFactory().createSocket(server.getInetAddress(), server.getLocalPort());
+                Socket socket = server.accept()) {
+            var serving = new FutureTask<>(() -> acceptTls(socket).getSession());
+            Thread.startVirtualThread(serving);
+            client.startHandshake();
+            serving.get();
+        }
     }
 
     @ParameterizedTest
@@ -117,7 +131,6 @@ class HandshakeFailureTest {
         return tls;
     }
 
-    /** Serves one connection with {@code handler}, and then closes it without a TLS alert. */
     @Test
     void reportsNoUnknownOutcomeForAReadAfterAClosedHandshake() throws Exception {
         try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
@@ -143,6 +156,7 @@ class HandshakeFailureTest {
         }
     }
 
+    /** Serves one connection with {@code handler}, and then closes it without a TLS alert. */
     private static SagaledgerException sendRequest(
             String method, String body, SSLContext clientContext, ConnectionHandler handler) throws Exception {
         try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

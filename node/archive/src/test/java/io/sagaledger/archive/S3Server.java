@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,18 +65,13 @@ final class S3Server implements AutoCloseable {
                 "-s3.key.file=" + directory.resolve("key.pem"),
                 "-filer.localSocket=filer.sock",
                 "-s3.localSocket=s3.sock"));
-        List<ServerSocket> sockets = new ArrayList<>();
         List<String> options = new ArrayList<>(List.of("s3.port.https"));
         for (String service : List.of("master", "volume", "filer", "s3")) {
             options.addAll(List.of(service + ".port", service + ".port.grpc"));
         }
         for (String option : options) {
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            ports.put(option, sockets.getLast().getLocalPort());
+            ports.put(option, reservePort());
             command.add("-" + option + "=" + ports.get(option));
-        }
-        for (ServerSocket socket : sockets) {
-            socket.close();
         }
         Path log = directory.resolve("server.log");
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -85,6 +81,15 @@ final class S3Server implements AutoCloseable {
         builder.environment().putAll(ENVIRONMENT);
         process = builder.start();
         waitUntilWritable(log);
+    }
+
+    /** Leaves the port in {@code TIME_WAIT}, so that the kernel does not assign it to a concurrent test while the server starts. */
+    private static int reservePort() throws IOException {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var _ = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+            listener.accept().close();
+            return listener.getLocalPort();
+        }
     }
 
     static boolean isInstalled() {
