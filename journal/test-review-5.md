@@ -49,3 +49,17 @@ starved real processes were not repeated, so the [guarantees](../docs/guarantees
 | 1176 on `224e44c6` | `ForcedRecoveryPhase` corrects the two clocks that are 78 h ahead, and in the same instant moves another by up to an hour. Log time is 53 minutes ahead 50 ms later. `ClusterClock` keeps a site's sample for 10 s, and that lead needs two higher samples. | The simulator shows a node three wrong clocks, which no design tolerates. The guarantees now state the 10 s. |
 
 Neither the checker nor the fault was changed.
+
+## From `331a92cb` to `7c4bec05`
+
+Another model, which wrote none of these changes, read them. Nothing had to be restored.
+
+| Test or check | Verdict |
+|---|---|
+| `verify`'s `FencingCheck` | Weaker, as [above](#not-restored). Its former rule contradicted the documented `AB08`. |
+| `AliasApiTest` | The operator's command no longer pays from a participant's alias, which is now refused. A new case has the command, and the refusal. |
+| `EventStreamTest`, `IsoProcessTest`, `ForcedRecoveryTest`, `OverloadModelTest` | Stricter: each shard renews its position, an expected failure passes, a message has more text, and floods are longer. |
+| `OperatorRoleTest` | An alias lookup is a `POST` that a viewer may send, and has its own case. |
+| `SagaledgerClientTest`, `NodeTest` | Their mocks ignore an empty batch and an earlier transfer's notice. No assertion changed. |
+| `SampleGenerator` | It omits `txId`, which only `SubmitVerdict` has, and a golden value of its own covers that. |
+| `bench`'s `InstantApprovals` | Stricter: it also counts a type of call that never arrived. |
