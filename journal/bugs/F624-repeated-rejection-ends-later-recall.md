@@ -1,11 +1,17 @@
 # F624: A repeated camt.029 rejects a later recall
 
-It was found by a model acting as an independent tester, and is open. A bank rejects a recall, the requester opens another, and the first camt.029 arrives again. It rejects the second recall, which its sender has not decided. No money moves.
+It was found by a model acting as an independent tester. A bank rejected a recall, the requester opened another, and the first camt.029 arrived again. It rejected the second recall, which its sender had not decided. No money moved.
 
 ## Cause
 
-A camt.029 names the payment, and `ReturnTranslator` rejects its latest recall. A rejected recall would have to store the message's id, as an accepted one stores the key of its pacs.004.
+A camt.029 names the payment, and `ReturnTranslator` rejected its latest recall.
+
+## Fix
+
+A rejected recall stores the `CxlStsId`, or else the id of the message, where an accepted one stores the key of its pacs.004. A repetition is answered with that recall.
+
+A camt.029 that has rejected nothing, because it was lost or its recall had ended, leaves no trace. If it is sent again after another recall has opened, it is that bank's first rejection and counts.
 
 ## Test
 
-`IsoReturnProcessTest.leavesALaterRecallOpenWhenAnEarlierRejectionIsRepeated` is expected to fail.
+`IsoReturnProcessTest.leavesALaterRecallOpenWhenAnEarlierRejectionIsRepeated`.

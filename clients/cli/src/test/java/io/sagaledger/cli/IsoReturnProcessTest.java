@@ -143,18 +143,21 @@ class IsoReturnProcessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F624", withExceptions = MultipleFailuresError.class)
     void leavesALaterRecallOpenWhenAnEarlierRejectionIsRepeated() {
-        north.sendMessage(formatRecall("C1"));
+        List<String> rejectedIds = listTexts(north.sendMessage(formatRecall("C1")), "ClrSysRef");
         south.sendMessage(formatRejection());
         String recallId =
                 listTexts(north.sendMessage(formatRecall("C2")), "ClrSysRef").getFirst();
         assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.HELD);
 
-        south.sendMessage(formatRejection());
+        String report = south.sendMessage(formatRejection());
 
-        Transfer recall = north.client.getTransfer(recallId).join();
-        assertAll(() -> assertThat(recall.state()).isEqualTo(Transfer.State.HELD));
+        assertThat(listTexts(report, "ClrSysRef")).isEqualTo(rejectedIds);
+        assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.HELD);
+
+        south.sendMessage(formatRejection().replace("<OrgnlTxId>", "<CxlStsId>S2</CxlStsId><OrgnlTxId>"));
+
+        assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.COMPENSATED);
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param messageId with {@code messageVersion}, the pacs.008 that carried the payment; null if it arrived as JSON
  * @param originalTransactionId only in a refund or a recall, like {@code originalReference}
- * @param returnKey identifies the pacs.004 that caused the refund or accepted the recall
+ * @param returnKey identifies the pacs.004 that caused the refund or accepted the recall, or the camt.029 that rejected it
  * @param notifiesPayer whether the payer's participant gets a notice of any outcome
  * @param paymentDetails the encoded parties and remittance, which only the payee's participant needs. A terminal transfer has none.
  */

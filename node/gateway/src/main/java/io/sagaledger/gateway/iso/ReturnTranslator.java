@@ -68,7 +68,8 @@ record ReturnTranslator(MessageReference message, Supplier<Fields> fieldsFactory
             call.sendView(Problems.NOT_PAYEE);
             return;
         }
-        FindRecall.findLatestRecall(call, fieldsFactory.get().getShardCount(), original.id(), response -> {
+        String returnKey = "camt.029 " + Objects.requireNonNullElse(resolution.resolutionId(), message.id());
+        FindRecall.findRecall(call, fieldsFactory.get().getShardCount(), original.id(), returnKey, response -> {
             if (Problems.isTransferNotFound(response)) {
                 call.sendView(new Response.Problem(
                         ErrorCode.INVALID_STATE,
@@ -76,7 +77,7 @@ record ReturnTranslator(MessageReference message, Supplier<Fields> fieldsFactory
                                 .formatted(original.id().toApiString())));
             } else if (response instanceof Response.Transfer recall
                     && resolution.status() == RecallResolution.Status.REJECTED) {
-                call.submitRequest(new RejectHold(recall.id(), LedgerValues.toReasonCode(resolution.reason())));
+                call.submitRequest(new RejectHold(recall.id(), LedgerValues.toReasonCode(resolution.reason()), returnKey));
             } else {
                 call.sendView(response);
             }

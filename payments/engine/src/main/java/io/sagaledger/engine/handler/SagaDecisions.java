@@ -82,6 +82,7 @@ final class SagaDecisions {
     ApplyResult rejectHold(Caller caller, RejectHold request) {
         return decideHold(caller, request.id(), _ -> null, _ -> null, saga -> {
             saga.setDecisionReasonCode(request.reasonCode());
+            RecallOperations.storeReturnKey(saga, request.returnKey());
             engine.compensateSaga(saga, Reason.REJECTED);
             return null;
         });

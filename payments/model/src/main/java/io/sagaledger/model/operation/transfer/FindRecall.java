@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the open recall of {@code original}, or else its latest one, on the {@code shard} of the original's payee.
  *
  * @param minTimeMillis archived recalls before this time may be omitted, unless their keys last
- * @param returnKey if not null, the result is the recall that this pacs.004 has accepted, or else the open one
+ * @param returnKey if not null, the result is the recall that this pacs.004 or camt.029 has decided, or else the open one
  */
 public record FindRecall(
         int shard,
@@ -47,6 +47,12 @@ public record FindRecall(
     /** Passes the open or latest recall of the payment {@code originalId} to {@code callback}, or a problem such as {@code transfer_not_found}. */
     public static void findLatestRecall(
             RouteCall call, int shardCount, TransferId originalId, Consumer<Response> callback) {
+        findRecall(call, shardCount, originalId, null, callback);
+    }
+
+    /** Like {@link #findLatestRecall}, but prefers the recall that the message with {@code returnKey} has decided. */
+    public static void findRecall(
+            RouteCall call, int shardCount, TransferId originalId, @Nullable String returnKey, Consumer<Response> callback) {
         call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, true), response -> {
             if (!(response instanceof Response.RefundOriginal found)) {
                 callback.accept(response);
@@ -58,10 +64,14 @@ public record FindRecall(
                 return;
             }
             int shard = new Sharding(shardCount).getShard(original.payee());
-            call.submitRequest(
-                    call.getPrincipal(),
-                    new FindRecall(shard, original.id(), GetRefundTotal.getCreditMillis(original)),
-                    callback);
+            long creditMillis = GetRefundTotal.getCreditMillis(original);
+            call.submitRequest(call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis, returnKey), recall -> {
+                if (returnKey != null && Problems.isTransferNotFound(recall)) {
+                    call.submitRequest(call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis), callback);
+                } else {
+                    callback.accept(recall);
+                }
+            });
         });
     }
 

@@ -21,8 +21,8 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The payee's participant rejects a hold. */
-public record RejectHold(TransferId id, @Nullable String reasonCode) implements Request.ForTransfer, RowOperation {
+/** The payee's participant rejects a hold. A recall stores {@code returnKey}, which identifies a camt.029 and is null below level 5. */
+public record RejectHold(TransferId id, @Nullable String reasonCode, @Nullable String returnKey) implements Request.ForTransfer, RowOperation {
     public static final OperationSpec<RejectHold> SPEC = new OperationSpec<>(
             61,
             FeatureLevel.LEVEL_3,
@@ -44,6 +44,10 @@ public record RejectHold(TransferId id, @Nullable String reasonCode) implements 
         this(id, null);
     }
 
+    public RejectHold(TransferId id, @Nullable String reasonCode) {
+        this(id, reasonCode, null);
+    }
+
     private static RejectHold parseFields(RequestFields fields) {
         return new RejectHold(FieldParsers.parseTransferId(fields), FieldParsers.parseOptionalReasonCode(fields));
     }
@@ -59,10 +63,13 @@ public record RejectHold(TransferId id, @Nullable String reasonCode) implements 
         target.writeTail(tail -> {
             id.writeTo(tail);
             tail.writeNullableString(reasonCode);
+            if (returnKey != null) {
+                tail.writeString(returnKey);
+            }
         });
     }
 
     private static RejectHold readFields(ByteReader reader) {
-        return new RejectHold(TransferId.readFrom(reader), reader.readNullableString());
+        return new RejectHold(TransferId.readFrom(reader), reader.readNullableString(), reader.hasRemaining() ? reader.readString() : null);
     }
 }
