@@ -4,7 +4,6 @@ import static io.sagaledger.cli.IsoTestBank.formatAgent;
 import static io.sagaledger.cli.IsoTestBank.formatMessage;
 import static io.sagaledger.cli.IsoTestBank.listTexts;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.IsoOptions;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** North has paid South 10.00 as {@code T1}. They exchange recalls and returns of that payment through real nodes. */
 @Timeout(120)

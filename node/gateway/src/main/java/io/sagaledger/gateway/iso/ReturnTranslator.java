@@ -77,7 +77,8 @@ record ReturnTranslator(MessageReference message, Supplier<Fields> fieldsFactory
                                 .formatted(original.id().toApiString())));
             } else if (response instanceof Response.Transfer recall
                     && resolution.status() == RecallResolution.Status.REJECTED) {
-                call.submitRequest(new RejectHold(recall.id(), LedgerValues.toReasonCode(resolution.reason()), returnKey));
+                call.submitRequest(
+                        new RejectHold(recall.id(), LedgerValues.toReasonCode(resolution.reason()), returnKey));
             } else {
                 call.sendView(response);
             }

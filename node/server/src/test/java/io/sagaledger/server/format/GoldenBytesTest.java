@@ -29,12 +29,15 @@ import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.NetDebitCap;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.RecalledPayment;
+import io.sagaledger.model.ReplayGuard;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
@@ -46,8 +49,10 @@ import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
@@ -127,6 +132,21 @@ class GoldenBytesTest {
                 "SubmitVerdict/txId",
                 new SubmitVerdict(
                         verdict.id(), verdict.role(), verdict.approved(), verdict.epoch(), verdict.reasonCode(), "s92"),
+                Request::writeTo,
+                Operations::readRequest);
+        golden.<Request>addValue(
+                "RejectHold/returnKey",
+                new RejectHold(verdict.id(), "LEGL", "s93"),
+                Request::writeTo,
+                Operations::readRequest);
+        golden.<Request>addValue(
+                "PutRetention/guarded",
+                new PutRetention(
+                        1,
+                        2,
+                        Patch.ofAbsent(),
+                        Patch.ofAbsent(),
+                        Retention.DEFAULT.withReplayGuard(new ReplayGuard(3, 4))),
                 Request::writeTo,
                 Operations::readRequest);
         golden.<Request>addValue(

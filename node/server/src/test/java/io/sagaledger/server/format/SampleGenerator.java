@@ -8,6 +8,7 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
+import io.sagaledger.model.ReplayGuard;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
@@ -136,7 +137,7 @@ public enum SampleGenerator {
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
         if (path.equals(".returnKey") || path.equals(".txId")) {
-            // Release 0.4.0 has no such component in an accept or a verdict, and the samples keep its bytes.
+            // Release 0.4.0 has no such component in a decision or a verdict, and the samples keep its bytes.
             return null;
         }
         if (path.equals(".announcement") || path.endsWith(".recalled") || path.equals(".subject")) {
@@ -150,6 +151,10 @@ public enum SampleGenerator {
         if (path.endsWith(".caps")) {
             // Release 0.4.0 has no such component, and the samples keep its bytes.
             return TreePMap.empty();
+        }
+        if (type.equals(ReplayGuard.class)) {
+            // Release 0.4.0 has no such component, and the samples keep its bytes.
+            return ReplayGuard.NONE;
         }
         if (path.contains(".quotas") && path.endsWith(".aliases")) {
             // Release 0.4.0 has no such component, and QuotasTest pins it.

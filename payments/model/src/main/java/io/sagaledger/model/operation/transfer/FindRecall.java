@@ -52,7 +52,11 @@ public record FindRecall(
 
     /** Like {@link #findLatestRecall}, but prefers the recall that the message with {@code returnKey} has decided. */
     public static void findRecall(
-            RouteCall call, int shardCount, TransferId originalId, @Nullable String returnKey, Consumer<Response> callback) {
+            RouteCall call,
+            int shardCount,
+            TransferId originalId,
+            @Nullable String returnKey,
+            Consumer<Response> callback) {
         call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, true), response -> {
             if (!(response instanceof Response.RefundOriginal found)) {
                 callback.accept(response);
@@ -65,13 +69,15 @@ public record FindRecall(
             }
             int shard = new Sharding(shardCount).getShard(original.payee());
             long creditMillis = GetRefundTotal.getCreditMillis(original);
-            call.submitRequest(call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis, returnKey), recall -> {
-                if (returnKey != null && Problems.isTransferNotFound(recall)) {
-                    call.submitRequest(call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis), callback);
-                } else {
-                    callback.accept(recall);
-                }
-            });
+            call.submitRequest(
+                    call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis, returnKey), recall -> {
+                        if (returnKey != null && Problems.isTransferNotFound(recall)) {
+                            call.submitRequest(
+                                    call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis), callback);
+                        } else {
+                            callback.accept(recall);
+                        }
+                    });
         });
     }
 

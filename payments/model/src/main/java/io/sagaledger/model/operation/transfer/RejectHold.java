@@ -22,7 +22,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The payee's participant rejects a hold. A recall stores {@code returnKey}, which identifies a camt.029 and is null below level 5. */
-public record RejectHold(TransferId id, @Nullable String reasonCode, @Nullable String returnKey) implements Request.ForTransfer, RowOperation {
+public record RejectHold(
+        TransferId id,
+        @Nullable String reasonCode,
+        @Nullable String returnKey) implements Request.ForTransfer, RowOperation {
     public static final OperationSpec<RejectHold> SPEC = new OperationSpec<>(
             61,
             FeatureLevel.LEVEL_3,
@@ -70,6 +73,9 @@ public record RejectHold(TransferId id, @Nullable String reasonCode, @Nullable S
     }
 
     private static RejectHold readFields(ByteReader reader) {
-        return new RejectHold(TransferId.readFrom(reader), reader.readNullableString(), reader.hasRemaining() ? reader.readString() : null);
+        return new RejectHold(
+                TransferId.readFrom(reader),
+                reader.readNullableString(),
+                reader.hasRemaining() ? reader.readString() : null);
     }
 }
