@@ -130,3 +130,19 @@ Two later alternating pairs had 28.6 and 30.0 us before, and 17.2 and 17.5 after
 
 Rare operations used to reach the workers as objects with callbacks, and the gateway's test fakes turned rows into objects behind a default method. Every request now is a row (`8309af93`), and only `BackendClient` keeps callbacks. This is for
 simplicity, and was not timed. The router still returns a refused or failed-over request as an object, which the gateway encodes again to repeat it.
+
+## The gateway by itself, in 0.5.0
+
+CPU time of one event loop against a backend with canned responses, without TLS, on a shared 32-core EPYC virtual
+machine. The ranges cover several warm runs of the `main` method of `GatewayBenchmark`, in the `gateway` module's test sources. The batch lines are
+from `BatchLineBenchmark`, which has no sockets.
+
+| Operation | CPU |
+|---|---|
+| Transfer as a batch line, parsed and answered | 0.5 to 0.9 µs |
+| The same with a reference and three pairs of metadata | 1.5 to 2.5 µs |
+| Transfer as one HTTP/2 request | 7 to 8 µs |
+| Transfer as one HTTP/1.1 request | 27 to 29 µs |
+| Event | 0.8 to 0.9 µs |
+
+In a loaded node that shares its cores, an operation costs two to three times as much.

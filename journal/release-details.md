@@ -133,8 +133,8 @@ Payments and accounts:
 
 - [Transfer groups](../docs/transfer-groups.md) run the legs of a split or a currency exchange, all or none.
 - The receiving bank can [approve each credit](../docs/approvals.md) at its `credit_approval_url`, and is told the outcome.
-- [Transfer fields](../docs/api.md#transfer-fields): `metadata`, `currency`, `reason_code`, `payer_participant`, `payee_participant` and `refunded_amount`.
-- The payer's participant can [void](../docs/api.md#holds) a `voidable` hold, and `GET /v1/events?include=holds` reports holds when they become `held`.
+- [Transfer fields](../docs/payments.md): `metadata`, `currency`, `reason_code`, `payer_participant`, `payee_participant` and `refunded_amount`.
+- The payer's participant can [void](../docs/payments.md#holds) a `voidable` hold, and `GET /v1/events?include=holds` reports holds when they become `held`.
 - [Statements](../docs/export.md#statements) by time have the counterparty, fee and reference. [`export`](../docs/export.md#export-files) writes transfers, entries or balances to Parquet or CSV.
 - [Accounts and participants](../docs/accounts.md): account lists, versions, id ranges, positions for settlement, suspension and usage.
 - [Updates](../docs/api.md#updates) take an optional key, so the Java client and the commands can retry them at another site. `PATCH /v1/participants/{name}` never creates a participant.
@@ -152,7 +152,7 @@ Operation:
 - [Monitoring](../docs/monitoring.md): a Grafana dashboard, JSON logs, more alerts, and one [health state](../docs/internals/consensus.md#health) per node.
 - Every site audits its own replicas each minute, and `SagaledgerAuditMismatch` ends when the audit passes again. One wrong clock no longer affects the
   metrics of sagas or the time in approval signatures.
-- The [console](../docs/console.md) has one search box and a list of incidents. It finds a key without its account, as do `GET /v1/key-search` and `transfer search`.
+- The [console](../docs/monitoring.md#console) has one search box and a list of incidents. It finds a key without its account, as do `GET /v1/key-search` and `transfer search`.
 - `audit losses` lists what a forced recovery lost, and `audit resolve` books it to an account. Losses that 0.2.0 only counted have payee 0.
   `cluster force-recovery` says which revocations, freezes and limits to repeat.
 - The runbook has a [rollback](../docs/upgrade.md#roll-back), and a recovery without loss for machines that return at new addresses.

@@ -123,3 +123,6 @@ The command's CPU time, about 55 s, is now the limit, as it is for local history
 | 0.9 to 1.2 | 77,000 to 102,000 | 3 |
 
 The files from before and after the change had the same rows. Balances at a past time still follow each account's links, at about 5,000 rows/s.
+
+On the same data and an overloaded 32-core host, a read by id took 78 ms at p50 and 149 ms at most in 50 reads, and a refund at most 350 ms in 100. A statement page of 100 entries behind
+240,000 newer ones took 0.5 s, and a replay reached 225,000 events/s.

@@ -4,7 +4,7 @@ The main job is `peak`: a participant submits a transfer at any site and gets it
 
 ## How it is measured
 
-The nodes [time their phases and threads](../docs/monitoring.md#time) all the time, and `bench` [prints the table](../docs/benchmarking.md#time-table).
+The nodes [time their phases and threads](../docs/monitoring.md#metrics) all the time, and `bench` [prints the table](../docs/internals/bench.md#time-table).
 
 | Question | Choice | Rejected |
 |---|---|---|

@@ -387,7 +387,7 @@ paths:
       operationId: getTransfer
       tags: [transfers]
       summary: Read a transfer (payer's or payee's participant)
-      description: The payee's participant sees a transfer only after its credit, and a hold once it was held.
+      description: The payee's participant sees a transfer once it is credited or that participant is asked, and a hold once it was held.
       parameters:
         - $ref: '#/components/parameters/TransferId'
         - $ref: '#/components/parameters/Consistency'
@@ -1300,7 +1300,7 @@ paths:
       operationId: putRetention
       tags: [operator]
       summary: Change how long keys and history are kept (operator)
-      description: An omitted field is unchanged. key_hours cannot exceed either of the other periods.
+      description: An omitted field is unchanged. key_hours cannot exceed history_days, nor local_history_hours without an archive.
       parameters:
         - $ref: '#/components/parameters/UpdateKey'
       requestBody:
@@ -1736,7 +1736,7 @@ components:
       minLength: 1
       maxLength: 255
       description: >-
-        A new key gets 400 if a header cannot carry it unchanged, that is, if it has a control character, starts or
+        A new key gets 400 if a header cannot carry it unchanged, that is, if it has a control character other than a tab, starts or
         ends with a space or tab, or is itself a quoted string.
     Reference: {type: string, maxLength: 255}
     ParticipantName: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}$'}
@@ -2218,7 +2218,10 @@ components:
         time: {type: string, format: date-time}
     BatchLine:
       type: object
-      description: The parameters, the key and the body fields of the single request that op names.
+      description: >-
+        The parameters, the key and the body fields of the single request that op names. An op is the request's operationId in
+        snake case, except list_accounts (getAccounts), deposit (createDeposit) and withdraw (createWithdrawal). get_transfer
+        also serves findTransfer.
       additionalProperties: false
       required: [op]
       properties:
@@ -2396,7 +2399,7 @@ components:
         - $ref: '#/components/schemas/Problem'
     MessageLine:
       type: object
-      description: The first line has only stream and site, and a last line only error. Any other is a message.
+      description: The first line has only stream and site, and a last line only error. Any other is a message. A post to an endpoint has the same messages, without sequence.
       additionalProperties: false
       properties:
         stream: {type: string, description: The id for acknowledgements.}
@@ -2409,7 +2412,7 @@ components:
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
         payer_participant: {type: string, nullable: true}
-        payee_participant: {type: string, nullable: true}
+        payee_participant: {type: string, nullable: true, description: Null for the operator or before the saga has reached the payee.}
         amount: {$ref: '#/components/schemas/Amount'}
         deadline: {type: string, format: date-time}
         kind: {type: string}
@@ -2716,7 +2719,7 @@ components:
       required: [name, requests_per_s, requests, refusals, accounts, open_sagas, aliases]
       properties:
         name: {type: string, nullable: true, description: Null for the operator.}
-        requests_per_s: {type: number, description: Requests and batch lines over the last 5 to 10 s.}
+        requests_per_s: {type: number, description: Requests and batch lines over the last 5 to 10 s. Counts are up to 2 s old.}
         requests: {type: integer, format: int64, description: In the last minute.}
         refusals: {type: integer, format: int64, description: Those of the last minute that got 429.}
         accounts: {type: integer, format: int64}

@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 /** Asks one node to coordinate a forced recovery, and follows it. It keeps no state, so a repetition resumes an interrupted recovery. */
 @Command(
         name = "force-recovery",
-        description = "Continue with the data of only the nodes that answer. Read the runbook first.")
+        description = "Continue with the data of only the nodes that answer. Read docs/recovery.md first.")
 final class ForceRecoveryCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 

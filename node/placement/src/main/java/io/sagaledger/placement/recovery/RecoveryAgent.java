@@ -197,7 +197,7 @@ public final class RecoveryAgent {
                 && !peer.continuesRecovery(local.id())
                 && reportedUnrelatedIds.add(peer.id())) {
             LOG.error(
-                    "node={} has recovery_id={}, which is unrelated to this node's recovery_id={}. The two do not replicate to each other; see 'A recovery is blocked' in the runbook",
+                    "node={} has recovery_id={}, which is unrelated to this node's recovery_id={}. The two do not replicate to each other; see 'Nodes that return' in docs/recovery.md",
                     NodeIds.format(sourceNode),
                     peer.formatId(),
                     local.formatId());

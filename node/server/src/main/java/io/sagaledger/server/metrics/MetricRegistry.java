@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** The node's Prometheus metrics, which are read from their suppliers at each scrape. They are documented in docs/monitoring.md. */
+/** The node's Prometheus metrics, which are read from their suppliers at each scrape. Their help texts are their reference. */
 public final class MetricRegistry {
     private static final String PREFIX = "sagaledger_";
 

@@ -2,7 +2,7 @@ package io.sagaledger.server.timing;
 
 import java.util.Locale;
 
-/** The phases of a transfer, in the order of their first occurrence. They are documented in docs/monitoring.md. */
+/** The phases of a transfer, in the order of their first occurrence. They are documented in docs/internals/bench.md. */
 public enum Phase {
     /** A batch of requests waits for its worker. */
     GATEWAY_TO_WORKER,
