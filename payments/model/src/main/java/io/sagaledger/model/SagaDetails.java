@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record SagaDetails(
         PackedKey key, @Nullable String reference, @Nullable TransferId refundOf, TransferAttributes attributes) {
     private static final int TYPICAL_BYTES = 32;
+    private static final int ISO_KEY_AND_ALIAS_BYTES = 64;
 
     public SagaDetails(PackedKey key, @Nullable String reference, @Nullable TransferId refundOf) {
         this(key, reference, refundOf, TransferAttributes.NONE);
@@ -26,7 +27,7 @@ public record SagaDetails(
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(TYPICAL_BYTES
                 + (reference == null ? 0 : reference.length())
-                + attributes.metadata().getEncodedBytes());
+                + attributes.metadata().getEncodedBytes() + (attributes.iso() == null ? 0 : ISO_KEY_AND_ALIAS_BYTES + attributes.iso().estimateEncodedBytes()));
         key.writeTo(writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);
@@ -53,6 +54,11 @@ public record SagaDetails(
     /** Returns {@link IsoData#notifiesPayer} of the encoding {@code bytes}. */
     public static boolean notifiesPayer(byte[] bytes) {
         return (readAttributeFlags(bytes) & TransferAttributes.NOTIFIES_PAYER_FLAG) != 0;
+    }
+
+    /** Returns {@link TransferAttributes#hasTransactionId} of the encoding {@code bytes}. */
+    public static boolean hasTransactionId(byte[] bytes) {
+        return (readAttributeFlags(bytes) & TransferAttributes.TRANSACTION_ID_FLAG) != 0;
     }
 
     private static int readAttributeFlags(byte[] bytes) {

@@ -32,7 +32,7 @@ public record TransferAttributes(
     private static final int VOIDABLE_FLAG = 8;
     private static final int GROUP_FLAG = 16;
     private static final int RECALLED_FLAG = 32;
-    private static final int TRANSACTION_ID_FLAG = 64;
+    static final int TRANSACTION_ID_FLAG = 64;
     private static final int PAYER_ALIAS_FLAG = 128;
     private static final int PAYEE_ALIAS_FLAG = 256;
     private static final int UNCLAIMED_FLAG = 512;

@@ -97,6 +97,8 @@ public final class ClaimHolders {
         if (engine.expireIfOverdue(saga)) {
             return;
         }
+        // Otherwise the timer of OverdueClaim would load the saga again, after it has left the CPU caches.
+        state.sagas.setTimer(saga, saga.getDeadlineMillis());
         SagaDefinition claimed = SagaDefinitions.getClaimedDefinition(saga.getDefinition());
         if (!isAtClaimStep) {
             saga.setDefinition(claimed);

@@ -253,6 +253,11 @@ public class TransferRecord {
         }
     }
 
+    /** Decodes only the key. */
+    public final boolean hasTransactionId(String transactionId) {
+        return details != null && SagaDetails.hasTransactionId(details) && getKey().toString().equals(transactionId);
+    }
+
     /** Returns whether the payer's participant gets a notice of any outcome. */
     public final boolean notifiesPayer() {
         return details != null && SagaDetails.notifiesPayer(details);

@@ -525,9 +525,12 @@ public final class SagaTable {
         usage.addDetailBytes(
                 saga,
                 BlobTable.getStoredBytes(saga.getDetailBytes()) - BlobTable.getStoredBytes(saga.storedDetailBytes));
-        details.remove(SagaRow.getDetailsHandle(row));
-        storeDetails(saga);
-        TransferRow.DETAILS_HANDLE.set(row, TransferRow.DETAILS_HANDLE.get(saga.getValues()));
+        // A terminal saga leaves the table with the details that it has stored.
+        if (!saga.getState().isTerminal()) {
+            details.remove(SagaRow.getDetailsHandle(row));
+            storeDetails(saga);
+            TransferRow.DETAILS_HANDLE.set(row, TransferRow.DETAILS_HANDLE.get(saga.getValues()));
+        }
     }
 
     private void countUsage(Saga saga, int sign) {
