@@ -27,7 +27,10 @@ public record SagaDetails(
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(TYPICAL_BYTES
                 + (reference == null ? 0 : reference.length())
-                + attributes.metadata().getEncodedBytes() + (attributes.iso() == null ? 0 : ISO_KEY_AND_ALIAS_BYTES + attributes.iso().estimateEncodedBytes()));
+                + attributes.metadata().getEncodedBytes()
+                + (attributes.iso() == null
+                        ? 0
+                        : ISO_KEY_AND_ALIAS_BYTES + attributes.iso().estimateEncodedBytes()));
         key.writeTo(writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);

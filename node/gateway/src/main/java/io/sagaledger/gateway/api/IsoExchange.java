@@ -21,6 +21,7 @@ import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.write.MessageWriter;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.RequestSource;
 import java.util.Arrays;
@@ -128,14 +129,13 @@ final class IsoExchange implements OperationSource {
         try {
             Fields fields = context.clearFields();
             Operation operation = translator.translateDirectly(transaction, fields);
-            if (operation != null) {
+            SubmitVerdict verdict = translator.findDirectVerdict(transaction, fields.getShardCount());
+            if (verdict != null) {
+                context.executor().executeRow(this, index, verdict);
+            } else if (operation != null) {
                 context.executor().executeOperation(this, operation, fields, index, 0);
             } else {
-                context.executor()
-                        .executeCall(
-                                this,
-                                index,
-                                call -> translator.executeTransaction(transaction, call, fields.getShardCount()));
+                context.executor().executeCall(this, index, call -> translator.executeTransaction(transaction, call));
             }
         } catch (RuntimeException exception) {
             recordResult(index, Responder.describeFailure(exception));

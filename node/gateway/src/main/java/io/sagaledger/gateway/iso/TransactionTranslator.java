@@ -80,13 +80,22 @@ public final class TransactionTranslator {
         return null;
     }
 
-    /** Ends {@code call} with a transfer or a problem. */
-    public void executeTransaction(Transaction transaction, RouteCall call, int shardCount) {
+    /** Returns the verdict that {@code transaction} is, if it needs no read of its payment. */
+    public @Nullable SubmitVerdict findDirectVerdict(Transaction transaction, int shardCount) {
+        if (!(transaction instanceof StatusReport report) || report.status() == PaymentStatus.PENDING) {
+            return null;
+        }
+        TransferId id = finder.findTransferId(report.payment());
+        return id != null && id.shard() < shardCount ? createVerdict(report, id) : null;
+    }
+
+    /** Ends {@code call} with a transfer or a problem. It serves a transaction that is not direct. */
+    public void executeTransaction(Transaction transaction, RouteCall call) {
         PaymentReference payment = transaction.payment();
         switch (transaction) {
             case CreditTransfer transfer ->
                 Objects.requireNonNull(creditTransfers).executeTransfer(transfer, call);
-            case StatusReport report -> submitVerdict(report, call, shardCount);
+            case StatusReport report -> submitVerdict(report, call);
             case StatusRequest _ -> finder.findPayment(payment, call, call::sendView);
             case PaymentReturn paymentReturn ->
                 finder.findPayment(
@@ -102,12 +111,9 @@ public final class TransactionTranslator {
         }
     }
 
-    private void submitVerdict(StatusReport report, RouteCall call, int shardCount) {
-        TransferId id = finder.findTransferId(report.payment());
+    private void submitVerdict(StatusReport report, RouteCall call) {
         if (report.status() == PaymentStatus.PENDING) {
             finder.findPayment(report.payment(), call, call::sendView);
-        } else if (id != null && id.shard() < shardCount) {
-            call.submitRequest(createVerdict(report, id));
         } else {
             finder.findPayment(
                     report.payment(), call, transfer -> call.submitRequest(createVerdict(report, transfer.id())));

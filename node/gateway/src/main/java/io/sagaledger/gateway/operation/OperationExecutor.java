@@ -159,6 +159,15 @@ public final class OperationExecutor {
         task.accept(new Execution(start));
     }
 
+    /** Like {@link #executeCall}, for an operation that is one {@code request}. */
+    public void executeRow(OperationSource source, long index, RowOperation request) {
+        var start = new OperationStart(source, index, 0, clock.getNanos());
+        source.getQueue()
+                .acquireOperation(start.startNanos(), source.getRequestSource().canWait());
+        request.copyTo(requestRow);
+        submitRow(start, request);
+    }
+
     /** Submits {@code request}, whose body is in {@link #requestRow}. */
     private void submitRow(OperationStart start, RowOperation request) {
         requestRow.setEnvelope(start.source().getPrincipal(), request, request.getShard(sharding));

@@ -235,7 +235,9 @@ final class SagaDecisions {
     }
 
     private static Response.@Nullable Problem findTxIdMismatch(SubmitVerdict verdict, TransferRecord transfer) {
-        return verdict.txId() == null || transfer.hasTransactionId(verdict.txId()) ? null : TransactionIds.findTxIdMismatch(verdict.txId(), transfer.toResponse());
+        return verdict.txId() == null || transfer.hasTransactionId(verdict.txId())
+                ? null
+                : TransactionIds.findTxIdMismatch(verdict.txId(), transfer.toResponse());
     }
 
     /** A verdict that takes effect records its step with its own epoch and outcome, unless the step was recorded earlier. */

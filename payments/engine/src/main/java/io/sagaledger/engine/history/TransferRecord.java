@@ -255,7 +255,9 @@ public class TransferRecord {
 
     /** Decodes only the key. */
     public final boolean hasTransactionId(String transactionId) {
-        return details != null && SagaDetails.hasTransactionId(details) && getKey().toString().equals(transactionId);
+        return details != null
+                && SagaDetails.hasTransactionId(details)
+                && getKey().toString().equals(transactionId);
     }
 
     /** Returns whether the payer's participant gets a notice of any outcome. */
