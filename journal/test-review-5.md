@@ -62,4 +62,4 @@ Another model, which wrote none of these changes, read them. Nothing had to be r
 | `OperatorRoleTest` | An alias lookup is a `POST` that a viewer may send, and has its own case. |
 | `SagaledgerClientTest`, `NodeTest` | Their mocks ignore an empty batch and an earlier transfer's notice. No assertion changed. |
 | `SampleGenerator` | It omits `txId`, which only `SubmitVerdict` has, and a golden value of its own covers that. |
-| `bench`'s `InstantApprovals` | Stricter: it also counts a type of call that never arrived. |
+| `bench`'s `InstantApprovals` | As strict: it counts the same three types of calls as before recalls. |
