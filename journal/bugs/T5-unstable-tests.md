@@ -62,8 +62,11 @@ The simulator reproduced that refusal, which is fixed as [F721](F721-drain-refus
 
 ## `S3ObjectStoreTest.namesMissingObject`
 
-It failed once, on `fe611c3b`, whose archive module is that of earlier passing runs: an object could be read after its deletion. The case took 13.7 s. Probably its upload timed out and was repeated, and the test's server
-completed the first attempt after the deletion. The server's log was not kept.
+It failed once, on `fe611c3b`, whose archive module is that of earlier passing runs: an object could be read after its deletion. The case took 13.7 s.
+
+SeaweedFS 4.18 accepts the upload that creates its first volume, which was the test's probe of readiness. It then logs "master is warming up" and delays all uploads until 15 s after its start. In six of seven starts,
+the next upload took over 12 s, which exceeds the socket timeout, so the client repeated it. This case is the first to upload, and the server could complete the abandoned attempt after the deletion.
+The probe now uploads twice, and in four starts no later upload took 1 s. The first guess, that uploads waited for further volumes, was wrong: they were as slow with one volume per bucket.
 
 ## The first page of the audit log
 
