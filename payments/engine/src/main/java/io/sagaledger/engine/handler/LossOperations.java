@@ -58,8 +58,6 @@ record LossOperations(MachineState state) {
 
     private static Response createPage(
             List<Losses.Transfer> transfers, ListLosses request, Settings settings, int shardCount) {
-        Map<Integer, String> names = settings.participants().values().stream()
-                .collect(Collectors.toMap(Settings.Participant::id, Settings.Participant::name));
         List<Losses.Listing> page = new ArrayList<>();
         for (Losses.Transfer transfer : transfers) {
             long sequence = transfer.id().sequence();
@@ -69,9 +67,14 @@ record LossOperations(MachineState state) {
                 return new Response.LossPage(page, ListLosses.encodeCursor(request.shard(), sequence, shardCount));
             }
             page.add(new Losses.Listing(
-                    transfer, names.get(transfer.payerParticipantId()), names.get(transfer.payeeParticipantId())));
+                    transfer, findName(settings, transfer.payerParticipantId()), findName(settings, transfer.payeeParticipantId())));
         }
         return new Response.LossPage(page, 0);
+    }
+
+    private static @Nullable String findName(Settings settings, int participantId) {
+        Settings.Participant participant = settings.participantsById().get(participantId);
+        return participant == null ? null : participant.name();
     }
 
     ApplyResult beginBooking(Caller caller, BeginLossBooking request) {

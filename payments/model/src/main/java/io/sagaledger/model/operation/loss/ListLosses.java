@@ -18,6 +18,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads the listed losses of {@code shard} in which the caller is a party, from the id sequence {@code firstSequence}. */
 public record ListLosses(int shard, long firstSequence, int limit, boolean confirmed) implements Request.ForShard {
@@ -61,10 +62,30 @@ public record ListLosses(int shard, long firstSequence, int limit, boolean confi
             if (!(response instanceof Response.LossPage page) || page.nextCursor() != 0 || shard + 1 == shardCount) {
                 call.sendView(response);
             } else if (page.losses().isEmpty()) {
-                new ListLosses(shard + 1, 0, limit, confirmed).readPage(call, shardCount);
+                readFollowingPage(call, shardCount);
             } else {
                 call.sendView(new Response.LossPage(page.losses(), encodeCursor(shard + 1, 0, shardCount)));
             }
+        });
+    }
+
+    /** Asks all following shards at once for one loss, so that the empty ones cost one round trip together. */
+    private void readFollowingPage(RouteCall call, int shardCount) {
+        List<ListLosses> probes = IntStream.range(shard + 1, shardCount)
+                .mapToObj(probedShard -> new ListLosses(probedShard, 0, 1, confirmed))
+                .toList();
+        call.submitRequests(probes, responses -> {
+            for (int index = 0; index < responses.size(); index++) {
+                if (!(responses.get(index) instanceof Response.LossPage page)) {
+                    call.sendView(responses.get(index));
+                    return;
+                }
+                if (!page.losses().isEmpty()) {
+                    new ListLosses(probes.get(index).shard(), 0, limit, confirmed).readPage(call, shardCount);
+                    return;
+                }
+            }
+            call.sendView(new Response.LossPage(List.of(), 0));
         });
     }
 
