@@ -106,6 +106,25 @@ class ExportTest {
     }
 
     @Test
+    void selectsTheTransfersOfAnAccountThatTheCallerMaySee() {
+        assertThat(readTransfersOfAccount(Principal.OPERATOR, PAYER)).isEqualTo(transfers);
+        assertThat(readTransfersOfAccount(Principal.OPERATOR, PAYEE)).containsExactly(transfers.get(2));
+        assertThat(readTransfersOfAccount(payeeBank, PAYER)).containsExactly(transfers.get(0));
+        assertThat(readTransfersOfAccount(payeeBank, PAYEE)).isEmpty();
+    }
+
+    @Test
+    void refusesALocalReadOfAWindowThatTheReplicaHasNotSealed() {
+        var request = new ExportHistory(0, Content.CLOSED_WINDOW, TimeRange.ALL, null, 0, 1, 10, null, false);
+
+        Response response = cluster.submitRequest(request);
+
+        assertProblem(response, ErrorCode.INVALID_STATE);
+        assertThat(request.needsConfirmedRead(response)).isTrue();
+        assertThat(request.toConfirmedRead().needsConfirmedRead(response)).isFalse();
+    }
+
+    @Test
     void refusesCursorsOfAnotherOrADeletedHistory() {
         ExportCursor cursor = readPages(payerBank, Content.TRANSFERS, TimeRange.ALL, null, 1)
                 .getFirst()
@@ -184,6 +203,11 @@ class ExportTest {
         return readPages(caller, Content.BALANCES, new TimeRange(0, timeMillis), null, 2).stream()
                 .flatMap(page -> page.balances().stream())
                 .toList();
+    }
+
+    private List<Response.Transfer> readTransfersOfAccount(Principal caller, long account) {
+        var request = new ExportHistory(0, Content.TRANSFERS, TimeRange.ALL, null, account, 10, null, true);
+        return ((Response.ExportPage) cluster.submitRequest(caller, request)).listTransfers();
     }
 
     private Response readPage(ExportCursor cursor) {

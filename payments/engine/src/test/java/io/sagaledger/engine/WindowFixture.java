@@ -107,6 +107,10 @@ record WindowFixture(TestCluster cluster) {
                 .isEqualTo(exportTransfers(0).stream()
                         .filter(transfer -> transfer.window() == window)
                         .toList());
+        assertThat(exportWindow(Content.CLOSED_WINDOW, window))
+                .allMatch(page -> page.entries().isEmpty())
+                .flatMap(Response.ExportPage::listTransfers)
+                .isEqualTo(transfers);
         assertThat(exportEntries(window))
                 .isEqualTo(exportEntries(0).stream()
                         .filter(row -> row.entry().window() == window)

@@ -208,7 +208,7 @@ public sealed interface Response extends MachineResponse, View {
     /**
      * Consecutive records of one shard's history, or its accounts, as far as the participant {@code viewerId} may see them.
      *
-     * @param scannedCount the number of records that the shard read for this page
+     * @param scannedCount the number of records that the shard read for this page, where one that it did not decode counts as a fraction
      * @param nextCursor null on the shard's last page
      * @param truncated whether the start of the range may have been deleted
      */

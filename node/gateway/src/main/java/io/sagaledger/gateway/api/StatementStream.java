@@ -147,8 +147,18 @@ final class StatementStream implements ExchangeListener, OperationSource {
         } else if (credential.isRevoked(context.gateway().settings())) {
             exchange.abortResponse();
         } else {
-            retries.submitRequest(credential.principal(), request, response -> addPage(source, response));
+            submitPageRequest(source, request);
         }
+    }
+
+    private void submitPageRequest(WindowStatement source, ExportHistory request) {
+        retries.submitRequest(credential.principal(), request, response -> {
+            if (request.needsConfirmedRead(response)) {
+                submitPageRequest(source, request.toConfirmedRead());
+            } else {
+                addPage(source, response);
+            }
+        });
     }
 
     /** XML has no place for an error after its start, so a failure aborts the response. */

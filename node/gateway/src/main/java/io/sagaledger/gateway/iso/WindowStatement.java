@@ -100,20 +100,20 @@ public final class WindowStatement {
         return new Statement.Totals(count, sum.longValueExact());
     }
 
-    /** Returns the request for the next page, or null if the document is complete. */
+    /** Returns the local read of the next page, or null if the document is complete. */
     public @Nullable ExportHistory createPageRequest(int limit) {
         return statements.isEmpty()
                 ? null
                 : new ExportHistory(
                         shard,
-                        ExportHistory.Content.TRANSFERS,
+                        ExportHistory.Content.CLOSED_WINDOW,
                         TimeRange.ALL,
                         participant.name(),
                         0,
                         window,
                         limit,
                         cursor,
-                        true);
+                        false);
     }
 
     /** Throws {@link IllegalStateException} if {@code page} ends a statement whose entries differ from its totals. */

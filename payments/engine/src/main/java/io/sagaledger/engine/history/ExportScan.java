@@ -1,5 +1,7 @@
 package io.sagaledger.engine.history;
 
+import io.sagaledger.model.operation.transfer.EventSubscribers;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
@@ -24,16 +26,23 @@ public final class ExportScan {
     /** Bounds a page that has few matching records to about 2 ms of a read thread. */
     private static final int MAX_SCANNED_COUNT = 16_384;
 
+    /** A scan of the columns in this many bytes takes as long as decoding one record. */
+    private static final int COLUMN_SCAN_BYTES_PER_RECORD = 128;
+
+    private static final int OPENING_ROW_TYPE = EntryRow.toRowType(AccountEntry.Type.OPENING);
+
     private static final int MAX_TEXT_BYTES = 128 << 10;
 
     private final ExportHistory request;
     private final Principal viewer;
     private final boolean readsTransfers;
+    private final EventSubscribers subscribers;
     private final KeyHasher keyHasher;
     private final boolean selectsSealedWindow;
     private final List<ExportedTransfer> transfers = new ArrayList<>();
     private final List<EntryRecord> entries = new ArrayList<>();
-    private int scannedCount;
+    private int decodedCount;
+    private long columnScanBytes;
     private int textBytes;
     /** The offset before which no record has the selected window. */
     private long minOffset = 1;
@@ -61,11 +70,17 @@ public final class ExportScan {
         }
         this.request = request;
         this.viewer = viewer;
-        readsTransfers = request.content() == ExportHistory.Content.TRANSFERS;
+        readsTransfers = request.content() != ExportHistory.Content.ENTRIES;
+        subscribers = EventSubscribers.ofParticipant(viewer.participantId(), false);
     }
 
-    /** Returns why the request's cursor is refused, or null. */
+    /** Returns why the request is refused, or null. */
     public Response.@Nullable Problem readRecords(HistoryReader history) {
+        if (request.content() == ExportHistory.Content.CLOSED_WINDOW && !selectsSealedWindow) {
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "window=%d is not sealed on this replica of shard=%d".formatted(request.window(), request.shard()));
+        }
         ExportCursor cursor = request.cursor();
         if (cursor == null) {
             findRange(history);
@@ -77,7 +92,11 @@ public final class ExportScan {
             nextOffset = cursor.offset();
             endOffset = cursor.endOffset();
         }
-        fillPage(history);
+        if (!readsTransfers) {
+            scanEntries(history);
+        } else if (nextOffset < endOffset && !tryScanTransfers(history)) {
+            return Problems.createCursorExpired(nextOffset);
+        }
         if (nextOffset < endOffset) {
             nextCursor = new ExportCursor(nextOffset, endOffset, history.computeChecksumBefore(nextOffset));
         }
@@ -115,7 +134,7 @@ public final class ExportScan {
 
     public Response.ExportPage createPage(List<ExportedEntry> visibleEntries) {
         return new Response.ExportPage(
-                transfers, visibleEntries, List.of(), viewer.participantId(), scannedCount, nextCursor, truncated);
+                transfers, visibleEntries, List.of(), viewer.participantId(), getScannedCount(), nextCursor, truncated);
     }
 
     private static Response.@Nullable Problem checkCursor(HistoryReader history, ExportCursor cursor) {
@@ -136,7 +155,53 @@ public final class ExportScan {
         return known && checksum != cursor.checksum() ? Problems.createInvalidCursor(cursor.offset()) : null;
     }
 
-    private void fillPage(HistoryReader history) {
+    /** Returns false if retention has dropped the first record. */
+    private boolean tryScanTransfers(HistoryReader history) {
+        long firstOffset = findRecordOffset(history, nextOffset);
+        if (firstOffset >= endOffset) {
+            nextOffset = endOffset;
+            return true;
+        }
+        long scanEndOffset = history.scanRecords(firstOffset, endOffset, record -> {
+            if (maySelect(record)) {
+                addTransferOrOpening(record.readRecord());
+            }
+            columnScanBytes = record.getOffset() - firstOffset;
+            return !isPageFull();
+        });
+        if (scanEndOffset == HistoryReader.DROPPED) {
+            return false;
+        }
+        nextOffset = scanEndOffset;
+        return true;
+    }
+
+    /** Decodes no row. The records of feature levels 1 and 2 have no columns. */
+    private boolean maySelect(HistoryReader.ScannedRecord record) {
+        int rowType = record.getRowType();
+        if (!StoredTransferRow.isTransfer(rowType)) {
+            return rowType == HistoryRecord.NO_ROW || (rowType == OPENING_ROW_TYPE && includesOpenings());
+        }
+        return request.account() != 0
+                ? StoredTransferRow.hasAccount(record, request.account())
+                : viewer.isOperator() || RecentEventIndex.maySelect(subscribers, StoredTransferRow.readParties(record));
+    }
+
+    private boolean includesOpenings() {
+        return request.content() == ExportHistory.Content.TRANSFERS;
+    }
+
+    private void addTransferOrOpening(HistoryRecord record) {
+        decodedCount++;
+        if (TransferRecords.isTransfer(record)) {
+            textBytes += record.content().getRemaining();
+            addTransfer(TransferRecords.readTransfer(request.shard(), record));
+        } else if (includesOpenings()) {
+            addEntry(EntryRecord.readUnlessSettle(record));
+        }
+    }
+
+    private void scanEntries(HistoryReader history) {
         while (nextOffset < endOffset && !isPageFull()) {
             long startOffset = nextOffset;
             nextOffset = endOffset;
@@ -150,14 +215,15 @@ public final class ExportScan {
             });
             if (nextOffset < endOffset && !isPageFull()) {
                 addEntry(EntryRecord.readFrom(history, request.shard(), nextOffset));
-                nextOffset = findOffsetAfter(history, nextOffset);
+                nextOffset = findRecordOffset(history, nextOffset + 1);
             }
         }
     }
 
-    private long findOffsetAfter(HistoryReader history, long recordOffset) {
+    /** Returns the offset of the first retained record from {@code minRecordOffset}, or {@link #endOffset} if there is none. */
+    private long findRecordOffset(HistoryReader history, long minRecordOffset) {
         long[] followingOffset = {endOffset};
-        history.visitRecords(recordOffset + 1, (offset, _) -> {
+        history.visitRecords(minRecordOffset, (offset, _) -> {
             followingOffset[0] = offset;
             return false;
         });
@@ -166,13 +232,17 @@ public final class ExportScan {
 
     private boolean isPageFull() {
         return transfers.size() + entries.size() >= request.limit()
-                || scannedCount >= MAX_SCANNED_COUNT
+                || getScannedCount() >= MAX_SCANNED_COUNT
                 || textBytes >= MAX_TEXT_BYTES;
+    }
+
+    private int getScannedCount() {
+        return decodedCount + (int) (columnScanBytes / COLUMN_SCAN_BYTES_PER_RECORD);
     }
 
     /** An implied hold has the offset of its transfer, so it belongs to the page that has read that transfer. */
     private void addImpliedHold(long offset, HistoryRecord record) {
-        EntryRecord settle = !readsTransfers && EntryRecord.hasImpliedHold(record) ? decodeEntry(offset, record) : null;
+        EntryRecord settle = EntryRecord.hasImpliedHold(record) ? decodeEntry(offset, record) : null;
         if (settle != null) {
             addEntry(settle.impliedHold());
         }
@@ -192,11 +262,6 @@ public final class ExportScan {
             lastTransfer = record;
             lastTransferOffset = offset;
             textBytes += record.content().getRemaining();
-            if (readsTransfers) {
-                addTransfer(TransferRecords.readTransfer(request.shard(), record));
-            }
-        } else if (readsTransfers) {
-            addEntry(EntryRecord.readUnlessSettle(record));
         } else if (EntryRecord.isEntry(record)) {
             EntryRecord entry = decodeEntry(offset, record);
             if (entry == null) {
@@ -204,7 +269,7 @@ public final class ExportScan {
             }
             addEntry(entry);
         }
-        scannedCount++;
+        decodedCount++;
         return true;
     }
 

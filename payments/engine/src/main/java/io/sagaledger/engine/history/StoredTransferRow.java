@@ -56,6 +56,12 @@ public final class StoredTransferRow {
                 record.readColumn(start + PAYEE_PARTICIPANT_INDEX));
     }
 
+    /** Returns whether {@code account} is the payer or the payee of the transfer in {@code record}, of which it reads three columns. */
+    static boolean hasAccount(HistoryReader.ScannedRecord record, long account) {
+        int start = getStampsEnd(getStampCount(record.readColumn(STAMP_NUMBERS)));
+        return record.readColumn(start + PAYER_INDEX) == account || record.readColumn(start + PAYEE_INDEX) == account;
+    }
+
     /**
      * Fills {@code row} from the {@link TransferRow} in {@code values}, and returns its type. The stamps are put in the order of the steps'
      * codes, because a replica that restored the saga from an earlier level may have them in another.

@@ -70,7 +70,9 @@ public record ExportHistory(
         /** All entries, in log order. */
         ENTRIES(1),
         /** The accounts at the end of the range. */
-        BALANCES(2);
+        BALANCES(2),
+        /** The terminal transfers of a closed window. Only a replica that has sealed it answers, so a local read is complete. */
+        CLOSED_WINDOW(3);
 
         public static final CodeTable<Content> CODES = CodeTable.of(Content.class);
 
@@ -139,15 +141,23 @@ public record ExportHistory(
      */
     public void readPage(RouteCall call, boolean includeDetails) {
         call.submitRequest(call.getPrincipal(), this, response -> {
-            if (!confirmed && response instanceof Response.Problem problem && problem.code() != ErrorCode.OVERLOADED) {
-                new ExportHistory(shard, content, range, participant, account, window, limit, cursor, true)
-                        .readPage(call, includeDetails);
+            if (needsConfirmedRead(response)) {
+                toConfirmedRead().readPage(call, includeDetails);
             } else if (includeDetails && response instanceof Response.ExportPage page) {
                 addDetails(call, page);
             } else {
                 call.sendView(response);
             }
         });
+    }
+
+    /** Returns whether {@code response} refuses this local read for a reason that a current replica may not have. */
+    public boolean needsConfirmedRead(Response response) {
+        return !confirmed && response instanceof Response.Problem problem && problem.code() != ErrorCode.OVERLOADED;
+    }
+
+    public ExportHistory toConfirmedRead() {
+        return new ExportHistory(shard, content, range, participant, account, window, limit, cursor, true);
     }
 
     private void addDetails(RouteCall call, Response.ExportPage page) {
