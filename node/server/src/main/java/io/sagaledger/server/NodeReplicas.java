@@ -260,9 +260,10 @@ final class NodeReplicas {
                             new WorkerEnvironment(index, outputs)),
                     host -> {
                         recordCycle.run();
-                        threads.storageReads.flushTasks();
                         host.setBatchingIntervalNanos(threads.getEntryIntervalNanos());
                         long deadlineNanos = host.flushOutput();
+                        // The flush runs the local reads, whose tasks would otherwise wait for the next cycle or tick.
+                        threads.storageReads.flushTasks();
                         context.requests.flushResponses(hostConfig.worker());
                         return deadlineNanos;
                     });
