@@ -1,5 +1,6 @@
 package io.sagaledger.replica.admission;
 
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.routing.ReplyDispatcher;
 
@@ -11,6 +12,9 @@ final class PendingWrite {
 
     /** When the write arrived, or when it left the {@link FairQueue}. */
     long timerStartNanos;
+
+    /** Whether the last result of the write was a {@link ApplyResult.Resubmit} that awaits other shards. */
+    boolean awaitsOtherShards;
 
     PendingWrite(RequestRow write, int sink, long callId, long timerStartNanos) {
         this.write = write;

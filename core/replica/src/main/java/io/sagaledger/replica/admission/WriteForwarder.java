@@ -182,12 +182,20 @@ public final class WriteForwarder {
     }
 
     private void forwardWrite(PendingWrite pending) {
-        forwardWrite(pending.write, pending.sink, pending.callId, SenderLoad.NORMAL, pending.timerStartNanos);
+        if (pending.awaitsOtherShards && hasTimedOut(pending.timerStartNanos)) {
+            sendReply(pending, DESTINATION_BLOCKED);
+        } else {
+            forwardWrite(pending.write, pending.sink, pending.callId, SenderLoad.NORMAL, pending.timerStartNanos);
+        }
+    }
+
+    private boolean hasTimedOut(long timerStartNanos) {
+        return context.getNowNanos() > timerStartNanos + COMMIT_TIMEOUT_NANOS;
     }
 
     private void forwardWrite(RequestRow write, int sink, long callId, SenderLoad sender, long timerStartNanos) {
         GroupStatus status = replica.getGroupStatus();
-        if (!replica.isServing() || context.getNowNanos() > timerStartNanos + COMMIT_TIMEOUT_NANOS) {
+        if (!replica.isServing() || hasTimedOut(timerStartNanos)) {
             replies.sendReply(sink, callId, Reply.Failed.NOT_SERVING);
             return;
         }
@@ -355,6 +363,7 @@ public final class WriteForwarder {
         }
         results.resolveWriteResult(
                 pending.write.getParticipantId(), result, reply -> sendReply(pending, reply), resubmit -> {
+                    pending.awaitsOtherShards = resubmit.awaitsOtherShards();
                     if (resubmit.delayed()) {
                         deferWrite(pending);
                     } else {

@@ -34,6 +34,16 @@ public sealed interface ApplyResult {
     record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
             implements ApplyResult {}
 
-    /** The write had no effect and used no key. The replica submits it again: at once, or at its next tick if {@code delayed}. */
-    record Resubmit(boolean delayed) implements ApplyResult {}
+    /**
+     * The write had no effect and used no key. The replica submits it again: at once, or at its next tick if {@code delayed}.
+     *
+     * @param awaitsOtherShards the write needs messages from other shards, so its timeout refuses it instead of trying another replica
+     */
+    record Resubmit(boolean delayed, boolean awaitsOtherShards) implements ApplyResult {
+        public static final Resubmit AFTER_OTHER_SHARDS = new Resubmit(true, true);
+
+        public Resubmit(boolean delayed) {
+            this(delayed, false);
+        }
+    }
 }

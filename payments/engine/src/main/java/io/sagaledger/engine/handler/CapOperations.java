@@ -59,7 +59,7 @@ public record CapOperations(MachineState state) {
                 state.context.getTimeMillis());
         return switch (state.caps.pools.bookSettlement(settlement)) {
             case GRANTED -> new ApplyResult.Ready(new Response.BookedSettlement(request.name(), settlement));
-            case UNDECIDED -> new ApplyResult.Resubmit(true);
+            case UNDECIDED -> ApplyResult.Resubmit.AFTER_OTHER_SHARDS;
             case DECLINED ->
                 new ApplyResult.Ready(new Response.Problem(
                         ErrorCode.NET_DEBIT_CAP_EXCEEDED,
