@@ -10,7 +10,6 @@ import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Losses;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
@@ -106,8 +105,6 @@ public final class CutCombiner {
         return switch (query) {
             case GetAccounts(long[] ids) -> credited && containsId(ids, reply.getPayer());
             case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.getCurrency());
-            // A payment enters the positions when it is settled.
-            case Request.ParticipantReport _ -> false;
             default -> credited || carriesFees;
         };
     }

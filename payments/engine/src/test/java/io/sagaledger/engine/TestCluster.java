@@ -385,7 +385,7 @@ final class TestCluster {
                 supplements.add(owner.machine.captureCutSupplement(query));
             }
             for (TestReplica.SentMessage message : owner.outbox) {
-                if (owner.machine.affectsCut(query, new ByteReader(message.bytes()))) {
+                if (query.dependsOnMessages() && owner.machine.affectsCut(query, new ByteReader(message.bytes()))) {
                     inTransit.add(new ByteReader(message.bytes()));
                 }
             }

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -27,7 +28,16 @@ public record NetDebitCap(long amount, long version) {
     }
 
     public static String getCurrency(long capId) {
-        return CurrencyCodes.toCode(Integer.toUnsignedLong((int) capId));
+        return CurrencyCodes.toCode(getCurrencyNumber(capId));
+    }
+
+    public static long getCurrencyNumber(long capId) {
+        return Integer.toUnsignedLong((int) capId);
+    }
+
+    /** Returns the elements of {@code capsById} that belong to {@code participantId}. */
+    public static Map<Long, NetDebitCap> selectCaps(NavigableMap<Long, NetDebitCap> capsById, int participantId) {
+        return capsById.subMap(toId(participantId, 0), true, toId(participantId, Integer.toUnsignedLong(-1)), true);
     }
 
     /** Returns the account shard that has the pools and the settlements of a participant. The mapping is part of the storage format. */

@@ -129,8 +129,9 @@ public final class PositionTable {
         }
         LongArrayList copy = new LongArrayList();
         // The set's own order differs between instances.
-        for (long currencyNumber :
-                Arrays.stream(currencyNumbers.toArray()).sorted().toArray()) {
+        long[] sortedNumbers = currencyNumbers.toArray();
+        Arrays.sort(sortedNumbers);
+        for (long currencyNumber : sortedNumbers) {
             int offset = offsetsByKey.getOrDefault(toKey(participantId, currencyNumber), -1);
             if (offset >= 0) {
                 copy.add(rows.buffer, offset, columnCount);

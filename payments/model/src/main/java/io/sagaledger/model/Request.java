@@ -169,6 +169,12 @@ public interface Request extends MachineRequest {
 
     /** A report on participants. Its last part is that of the control shard, which has their names. */
     interface ParticipantReport extends CutQuery {
+        /** A payment enters the positions when it is settled. */
+        @Override
+        default boolean dependsOnMessages() {
+            return false;
+        }
+
         @Override
         default Set<Integer> getShards(Sharding sharding) {
             return IntStream.range(0, sharding.getGroupCount()).boxed().collect(Collectors.toCollection(TreeSet::new));

@@ -31,7 +31,8 @@ class PayoutScenarioTest {
                 .filter(name -> NetDebitCap.getPoolShard(name, sharding) == 0)
                 .findFirst()
                 .orElseThrow();
-        scenario.executeRequest("s1n1", new PutParticipant(bank, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.ofAbsent()));
+        scenario.executeRequest(
+                "s1n1", new PutParticipant(bank, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.ofAbsent()));
         scenario.executeRequest("s1n1", new PutCap(bank, "EUR", CAP_AMOUNT));
         scenario.runFor(3 * SECOND);
         List<SimulatedNode> majorityOfOtherShards = scenario.getNodes("s3n2", "s4n2", "s5n2");

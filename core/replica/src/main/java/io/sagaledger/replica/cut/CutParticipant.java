@@ -1,5 +1,6 @@
 package io.sagaledger.replica.cut;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -41,6 +42,7 @@ public final class CutParticipant {
     private final ResultResolver results;
     private final LongConsumer localOwner;
     private final Map<Long, CutQuery> queries = new LinkedHashMap<>();
+    private final IntIntHashMap queryCountsByParticipantId = new IntIntHashMap();
     private final ArrayDeque<MessageWaiter> messageWaiters = new ArrayDeque<>();
     private int snapshotReadCount;
     private long requiredCutNumber;
@@ -60,12 +62,9 @@ public final class CutParticipant {
     }
 
     public Reply openCut(Call.OpenCut call) {
-        long ownCount = queries.values().stream()
-                .filter(query -> query.call.principal().participantId()
-                        == call.principal().participantId())
-                .count();
+        int participantId = call.principal().participantId();
         // A participant may have as many as remain free, so there is always room for one that has fewer.
-        if (ownCount >= MAX_OPEN_QUERIES - queries.size()) {
+        if (queryCountsByParticipantId.get(participantId) >= MAX_OPEN_QUERIES - queries.size()) {
             return Reply.createRefusal(
                     Refusal.Kind.OVERLOADED,
                     "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));
@@ -83,6 +82,7 @@ public final class CutParticipant {
             return Reply.createRefusal(Refusal.Kind.OVERLOADED, "The caller's share of a node's memory is full.");
         }
         queries.put(queryId, query);
+        queryCountsByParticipantId.addTo(participantId, 1);
         return new Reply.CutOpened(
                 context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
     }
@@ -185,6 +185,9 @@ public final class CutParticipant {
 
     /** An outbox is trimmed only by messages from before the cut, so it has every message that is not applied at the cut. */
     private List<Reply.OutboxMessage> listAffectingMessages(CutRequest query) {
+        if (!query.dependsOnMessages()) {
+            return List.of();
+        }
         List<Reply.OutboxMessage> messages = new ArrayList<>();
         for (int shard : new TreeSet<>(query.getShards(context.getTopology().sharding()))) {
             state.get().getChannels().forEachPayload(shard, (sequence, message) -> {
@@ -223,7 +226,10 @@ public final class CutParticipant {
     }
 
     private void removeQuery(CutQuery query) {
-        queries.remove(query.id);
+        int participantId = query.call.principal().participantId();
+        if (queries.remove(query.id) != null && queryCountsByParticipantId.addTo(participantId, -1) == 0) {
+            queryCountsByParticipantId.remove(participantId);
+        }
         query.releaseMemory();
     }
 

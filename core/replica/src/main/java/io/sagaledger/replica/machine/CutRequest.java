@@ -11,6 +11,11 @@ public interface CutRequest extends MachineRequest {
         return false;
     }
 
+    /** Returns whether any message in a channel can change the result. Otherwise a capture reads no outbox. */
+    default boolean dependsOnMessages() {
+        return true;
+    }
+
     /** Returns the heap of the fields whose size the caller chooses. */
     default long estimateHeapBytes() {
         return 0;

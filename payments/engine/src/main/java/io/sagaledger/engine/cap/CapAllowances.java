@@ -1,6 +1,5 @@
 package io.sagaledger.engine.cap;
 
-import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import io.sagaledger.codec.ByteReader;
@@ -27,7 +26,7 @@ public final class CapAllowances {
     private final LongObjectHashMap<CapAllowance> allowancesByCapId = new LongObjectHashMap<>();
 
     /** Derived from the sagas, also for participants without a cap. No snapshot has it. */
-    private final LongLongHashMap reservedAmountsByCapId = new LongLongHashMap();
+    private final CapAmounts reservedAmounts = new CapAmounts();
 
     private final ArrayDeque<CapAllowance> scheduledAllowances = new ArrayDeque<>();
 
@@ -75,15 +74,15 @@ public final class CapAllowances {
 
     /** Changes the total of the sagas in flight, but no allowance. */
     public void addReservedAmount(long capId, long delta) {
-        reservedAmountsByCapId.addTo(capId, delta);
+        reservedAmounts.addAmount(capId, delta);
     }
 
     public long getReservedAmount(long capId) {
-        return reservedAmountsByCapId.get(capId);
+        return reservedAmounts.getAmount(capId);
     }
 
-    public void forEachReservedAmount(LongLongProcedure action) {
-        reservedAmountsByCapId.forEach(action);
+    public void forEachReservedAmount(int participantId, LongLongProcedure action) {
+        reservedAmounts.forEachAmount(participantId, action);
     }
 
     /** Records a change of this shard's net debit. It cannot fail, so a debit that a recovery completes can make the allowance negative. */

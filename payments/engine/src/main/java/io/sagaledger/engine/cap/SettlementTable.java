@@ -2,7 +2,6 @@ package io.sagaledger.engine.cap;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntLongHashMap;
-import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
@@ -22,7 +21,7 @@ public final class SettlementTable {
     private final ScratchTable<Settlement> settlementsByIndex;
 
     private final IntLongHashMap countsByParticipantId = new IntLongHashMap();
-    private final LongLongHashMap settledAmountsByCapId = new LongLongHashMap();
+    private final CapAmounts settledAmounts = new CapAmounts();
 
     SettlementTable(MachineContext context, ScratchSpace space) {
         this.context = context;
@@ -48,11 +47,11 @@ public final class SettlementTable {
     }
 
     public long getSettledAmount(long capId) {
-        return settledAmountsByCapId.get(capId);
+        return settledAmounts.getAmount(capId);
     }
 
-    public void forEachSettledAmount(LongLongProcedure action) {
-        settledAmountsByCapId.forEach(action);
+    public void forEachSettledAmount(int participantId, LongLongProcedure action) {
+        settledAmounts.forEachAmount(participantId, action);
     }
 
     void addSettlement(Settlement settlement) {
@@ -60,7 +59,7 @@ public final class SettlementTable {
         settlementsByKey.addValue(context.hashKey(participantId, settlement.key()), settlement);
         settlementsByIndex.addValue(hashIndex(participantId, getSettlementCount(participantId)), settlement);
         countsByParticipantId.addTo(participantId, 1);
-        settledAmountsByCapId.addTo(NetDebitCap.toId(participantId, settlement.currency()), settlement.amount());
+        settledAmounts.addAmount(NetDebitCap.toId(participantId, settlement.currency()), settlement.amount());
     }
 
     /** The mixing is a bijection, so no two settlements have the same result. */

@@ -20,6 +20,7 @@ import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -119,19 +120,17 @@ public record CapOperations(MachineState state) {
         Settings settings = state.settings.getSettings();
         return Authorizer.readForParticipant(settings, caller.principal(), query.participant(), participant -> {
             var table = new ExposureTable();
-            Function<ExposureTable.Term, LongLongProcedure> adder = term -> (capId, amount) -> {
-                if (participant == null || NetDebitCap.getParticipantId(capId) == participant.id()) {
-                    table.addTerm(capId, term, amount);
-                }
-            };
+            int participantId = participant == null ? Response.Positions.ALL_PARTICIPANTS : participant.id();
+            Function<ExposureTable.Term, LongLongProcedure> adder =
+                    term -> (capId, amount) -> table.addTerm(capId, term, amount);
             if (state.context.getShard() == state.context.getSharding().getControlShard()) {
-                LongLongProcedure capAdder = adder.apply(ExposureTable.Term.CAP);
-                settings.caps().forEach((capId, cap) -> capAdder.apply(capId, cap.amount() + 1));
+                Map<Long, NetDebitCap> caps =
+                        participant == null ? settings.caps() : NetDebitCap.selectCaps(settings.caps(), participantId);
+                caps.forEach((capId, cap) -> table.addTerm(capId, ExposureTable.Term.CAP, cap.amount() + 1));
             }
-            state.caps.allowances.forEachReservedAmount(adder.apply(ExposureTable.Term.RESERVED));
-            state.sumPositions(participant == null ? Response.Positions.ALL_PARTICIPANTS : participant.id())
-                    .forEachNetSentAmount(adder.apply(ExposureTable.Term.NET_SENT));
-            state.caps.settlements.forEachSettledAmount(adder.apply(ExposureTable.Term.SETTLED));
+            state.caps.allowances.forEachReservedAmount(participantId, adder.apply(ExposureTable.Term.RESERVED));
+            state.sumPositions(participantId).forEachNetSentAmount(adder.apply(ExposureTable.Term.NET_SENT));
+            state.caps.settlements.forEachSettledAmount(participantId, adder.apply(ExposureTable.Term.SETTLED));
             return new Response.Exposures(new ParticipantReports(state)
                     .addNames(
                             participant == null ? settings.participants().values() : List.of(participant),

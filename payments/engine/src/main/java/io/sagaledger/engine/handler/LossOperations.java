@@ -15,9 +15,7 @@ import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +65,9 @@ record LossOperations(MachineState state) {
                 return new Response.LossPage(page, ListLosses.encodeCursor(request.shard(), sequence, shardCount));
             }
             page.add(new Losses.Listing(
-                    transfer, findName(settings, transfer.payerParticipantId()), findName(settings, transfer.payeeParticipantId())));
+                    transfer,
+                    findName(settings, transfer.payerParticipantId()),
+                    findName(settings, transfer.payeeParticipantId())));
         }
         return new Response.LossPage(page, 0);
     }

@@ -1,12 +1,11 @@
 package io.sagaledger.engine.history;
 
-import io.sagaledger.model.operation.transfer.EventSubscribers;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.ShardWindows;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
@@ -14,6 +13,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.Principal;

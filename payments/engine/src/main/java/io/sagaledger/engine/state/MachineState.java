@@ -48,7 +48,6 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.model.Losses;
-import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
@@ -213,7 +212,11 @@ public final class MachineState {
 
     /** Returns this shard's part of the payments sent, less those received, for {@code capId}. */
     public long getNetSentAmount(long capId) {
-        return sumPositions(NetDebitCap.getParticipantId(capId)).getNetSentAmount(capId);
+        long amount = ledger.getSealedPositions().getNetSentAmount(capId);
+        for (var window : context.getWindows().listUnsealedWindows()) {
+            amount += window.totals().getNetSentAmount(capId);
+        }
+        return amount;
     }
 
     public long getKeyCutoffMillis() {
