@@ -20,7 +20,21 @@ public sealed interface ApplyResult {
      * A {@code read} of up to {@code recordCount} records. Few of one participant's records are read at a time, so that they delay nobody
      * else. It is or yields a {@link Deferred}.
      */
-    record BulkRead(int participantId, int recordCount, ApplyResult read) implements ApplyResult {
+    record BulkRead(int participantId, int recordCount, boolean isReplay, ApplyResult read) implements ApplyResult {
+        public BulkRead(int participantId, int recordCount, ApplyResult read) {
+            this(participantId, recordCount, false, read);
+        }
+
+        /** Creates a read of a stream that is catching up. It would fall further behind in a queue with the participant's other reads. */
+        public static BulkRead createReplay(int participantId, ApplyResult read) {
+            return new BulkRead(participantId, Integer.MAX_VALUE, true, read);
+        }
+
+        /** Reads with the same id share a limit. */
+        public int getQueueId() {
+            return isReplay ? ~participantId : participantId;
+        }
+
         /** Creates a read of unknown size, which runs alone. */
         public BulkRead(int participantId, ApplyResult read) {
             this(participantId, Integer.MAX_VALUE, read);

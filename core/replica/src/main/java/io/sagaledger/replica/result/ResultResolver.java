@@ -106,13 +106,12 @@ public final class ResultResolver {
     private void queueBulkRead(ApplyResult.BulkRead bulk, Consumer<Reply> callback) {
         long readId = ++lastReadId;
         openReads.add(readId, callback);
-        bulkReads.addRead(
-                bulk.participantId(),
+        bulkReads.addRead(bulk.getQueueId(),
                 bulk.recordCount(),
                 () -> finishRead(
                         readId,
                         () -> resolveRead(bulk.participantId(), bulk.read(), reply -> {
-                            bulkReads.onReadEnded(bulk.participantId(), bulk.recordCount());
+                            bulkReads.onReadEnded(bulk.getQueueId(), bulk.recordCount());
                             callback.accept(reply);
                         })));
     }

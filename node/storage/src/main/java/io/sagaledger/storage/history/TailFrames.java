@@ -12,10 +12,10 @@ final class TailFrames {
     /** Events are read every 100 ms, and only once their credits have committed. */
     private static final long MAX_AGE_MILLIS = 500;
 
-    private static final int MAX_FRAME_COUNT = 64;
+    private static final int MAX_FRAME_COUNT = 128;
 
     /** A scan that starts further from the end, such as that of an export, does not follow the history. */
-    private static final long MAX_FOLLOWER_DISTANCE_BYTES = 1 << 20;
+    private static final long MAX_FOLLOWER_DISTANCE_BYTES = 2 << 20;
 
     private static final int FOLLOWER_TIMEOUT_SECONDS = 2;
 

@@ -84,7 +84,7 @@ public final class EventQuery {
             return new EventQuery(request, request.subscribers(), publishedOffset, source).deferScan();
         }
         var subscribers = EventSubscribers.ofParticipant(caller.participantId(), request.includesHolds());
-        return new ApplyResult.BulkRead(
+        return ApplyResult.BulkRead.createReplay(
                 caller.participantId(), new EventQuery(request, subscribers, publishedOffset, source).deferScan());
     }
 
