@@ -18,8 +18,10 @@ public interface EndpointBatch {
         NEW(0),
         /** The notices of earlier owners, which the endpoint may have refused. */
         INHERITED(1),
-        /** The batch is posted alone, because the endpoint has refused a post with one of its calls, or would delay them for others. */
-        NONE(2);
+        /** The batch is posted alone, because the endpoint has refused a post with one of its calls. */
+        NONE(2),
+        /** The batch is posted alone, because the endpoint is still deciding its repeated requests, and would delay them for others. */
+        COHORT(3);
 
         public static final CodeTable<MergeGroup> CODES = CodeTable.of(MergeGroup.class);
 

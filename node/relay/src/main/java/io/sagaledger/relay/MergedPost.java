@@ -17,7 +17,8 @@ final class MergedPost {
 
     final PushEndpoint endpoint;
     final List<RelayedBatch> batches = new ArrayList<>(4);
-    long oldestSentNanos = Long.MAX_VALUE;
+    final boolean isCohort;
+ long oldestSentNanos = Long.MAX_VALUE;
     long startNanos;
     long overdueNanos;
 
@@ -31,7 +32,8 @@ final class MergedPost {
     MergedPost(PushEndpoint endpoint, MergeGroup group, int expectedBytes) {
         this.endpoint = endpoint;
         body = new ByteWriter(expectedBytes);
-        isSealed = group == MergeGroup.NONE;
+        isCohort = group == MergeGroup.COHORT;
+ isSealed = isCohort || group == MergeGroup.NONE;
     }
 
     boolean hasRoom(RelayedBatch batch, int textBytes) {

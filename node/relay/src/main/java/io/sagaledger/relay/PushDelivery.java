@@ -31,6 +31,13 @@ final class PushDelivery {
     private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
     private static final int MAX_OPEN_POSTS_PER_ENDPOINT = 128;
 
+    /** These are in addition. A site that takes its shards back repeats a post per log entry of the time that the endpoint takes to decide. */
+    private static final int MAX_OPEN_COHORTS_PER_ENDPOINT = 1_024;
+
+    /** Per endpoint and scheduling interval. It spares the endpoint's accept queue, and lets quick responses free their connections. */
+    private static final int MAX_COHORT_STARTS = 16;
+
+
     /** Stalled endpoints leave this fraction of the connections to the others, however many they are. */
     private static final int RESERVED_CONNECTION_DIVISOR = 8;
 
@@ -95,10 +102,11 @@ final class PushDelivery {
     }
 
     private void startDuePosts(PushEndpoint endpoint, long nowNanos) {
+ int cohortLimit = Math.min(MAX_OPEN_COHORTS_PER_ENDPOINT, endpoint.openCohortCount + MAX_COHORT_STARTS);
         for (Iterator<MergedPost> posts = endpoint.waitingPosts.iterator(); posts.hasNext(); ) {
             MergedPost post = posts.next();
             boolean isExpired = nowNanos - post.oldestSentNanos >= Relay.MAX_WAIT_NANOS;
-            if (isExpired || (isDue(post, nowNanos) && hasConnection(endpoint))) {
+            if (isExpired || (post.isCohort ? hasCohortConnection(endpoint, cohortLimit) : isDue(post, nowNanos) && hasConnection(endpoint))) {
                 posts.remove();
                 endpoint.forgetWaitingPost(post);
                 waitingBytes -= post.getBodyBytes();
@@ -133,11 +141,21 @@ final class PushDelivery {
 
     /** An endpoint may have as many posts open as remain free, so the one with the most waits first. */
     private boolean hasConnection(PushEndpoint endpoint) {
+        return endpoint.openCount - endpoint.openCohortCount < MAX_OPEN_POSTS_PER_ENDPOINT
+                && endpoint.openCount < countFreeConnections(endpoint);
+    }
+
+    /** Cohorts stop at half of that share, which leaves connections for new requests. */
+    private boolean hasCohortConnection(PushEndpoint endpoint, int cohortLimit) {
+        int freeCount = countFreeConnections(endpoint);
+        return endpoint.openCohortCount < cohortLimit && 2 * endpoint.openCohortCount < freeCount && endpoint.openCount < freeCount;
+    }
+
+    private int countFreeConnections(PushEndpoint endpoint) {
         int reservedCount = endpoint.isStalled || endpoint.isUnreachable()
                 ? limits.maxOpenPostCount() / RESERVED_CONNECTION_DIVISOR
                 : 0;
-        return endpoint.openCount
-                < Math.min(MAX_OPEN_POSTS_PER_ENDPOINT, limits.maxOpenPostCount() - reservedCount - openCount);
+        return limits.maxOpenPostCount() - reservedCount - openCount;
     }
 
     /** Returns null if the endpoint has no URL any more. */

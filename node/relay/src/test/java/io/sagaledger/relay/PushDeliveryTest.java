@@ -83,6 +83,49 @@ class PushDeliveryTest {
     }
 
     @Test
+    void startsCohortsGraduallyAndBeyondTheLimitOfOtherPostsWithoutDelayingThose() {
+        var largeCluster = new RelayCluster(1, new RelayLimits(8_192, POSTS_PER_SECOND, 1 << 20));
+        largeCluster.addPushParticipant(BANK);
+        IntStream.range(0, 1_100).forEach(_ -> largeCluster.sendRequest(0, BANK, MergeGroup.COHORT, 1));
+        largeCluster.runFor(20);
+        assertThat(largeCluster.posts).hasSizeBetween(16, 80);
+
+        largeCluster.runFor(400);
+        assertThat(largeCluster.posts).hasSize(1_024).allMatch(post -> post.listLines().size() == 1);
+
+        largeCluster.sendRequest(0, BANK);
+        largeCluster.runFor(10);
+        assertThat(largeCluster.posts).hasSize(1_025);
+    }
+
+    @Test
+    void leavesConnectionsForNewRequestsBesideCohorts() {
+        IntStream.range(0, MAX_OPEN_POSTS).forEach(_ -> cluster.sendRequest(0, BANK, MergeGroup.COHORT, 1));
+        cluster.runFor(200);
+        int cohortCount = posts.size();
+
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(10);
+
+        assertThat(posts).hasSize(cohortCount + 1);
+    }
+
+    @Test
+    void keepsTheRepeatDelayOfASlowEndpointThatAnswersCohortsAtOnce() {
+        cluster.sendRequest(0, BANK);
+        cluster.runFor(1_500);
+        posts.removeFirst().end(Post.Status.ANSWERED);
+        IntStream.range(0, 40).forEach(_ -> cluster.sendRequest(0, BANK, MergeGroup.COHORT, 1));
+        cluster.runFor(50);
+        posts.forEach(post -> post.end(Post.Status.ANSWERED));
+
+        Batch request = cluster.sendRequest(0, BANK);
+        cluster.runFor(2_000);
+
+        assertThat(request.events).isEmpty();
+    }
+
+    @Test
     void postsRecallNoticesApartAndDropsOnlyASingleOneThatIsInvalid() {
         List<Batch> merged = List.of(
                 cluster.addRecallNotice(0, BANK, MergeGroup.NEW), cluster.addRecallNotice(5, BANK, MergeGroup.NEW));

@@ -1,5 +1,7 @@
 package io.sagaledger.replica.endpoint;
 
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineSettings;
@@ -53,8 +55,13 @@ final class EndpointQueue {
     /** An endpoint that takes this long decides while the post is open. */
     private static final long SLOW_RESPONSE_NANOS = 500_000_000;
 
-    /** The range of the deadlines in one post of repeated requests. A narrower one would need more connections than an endpoint gets. */
-    private static final long COHORT_MILLIS = 64;
+    /** Beyond this many open posts of repeated requests, each has a range of deadlines. */
+    private static final int MAX_EXACT_COHORTS = 512;
+
+    private static final long WIDE_COHORT_MILLIS = 64;
+
+    /** The requests of one log entry have equal keys, and were first sent in one post. */
+    private record CohortKey(CallOwner owner, long deadlineRange) {}
 
     private enum PostKind {
         UNPACED,
@@ -88,7 +95,7 @@ final class EndpointQueue {
         @Override
         public MergeGroup getMergeGroup() {
             if (calls.getFirst().failureCount() == 0) {
-                return kind == PostKind.COHORT ? MergeGroup.NONE : MergeGroup.NEW;
+                return kind == PostKind.COHORT ? MergeGroup.COHORT : MergeGroup.NEW;
             }
             return calls.stream().anyMatch(ScheduledCall::wasRefused) ? MergeGroup.NONE : MergeGroup.INHERITED;
         }
@@ -148,6 +155,7 @@ final class EndpointQueue {
 
     private int openPostCount;
     private int unpacedCallCount;
+ private int openCohortCount;
     private long nextPostNanos = Long.MIN_VALUE;
     /** 0 after a success. */
     private long backoffNanos;
@@ -249,14 +257,23 @@ final class EndpointQueue {
 
     /**
      * A response waits for the last decision of its post. The endpoint has probably been deciding these requests since they were first
-     * sent, so they must not wait for younger ones.
+     * sent, so they must not wait for those of another earlier post.
      */
     private void postCohorts(List<ScheduledCall> calls) {
-        calls.stream()
+        Collection<List<ScheduledCall>> cohorts = groupByDeadline(calls, 1);
+        if (openCohortCount + cohorts.size() > MAX_EXACT_COHORTS) {
+            cohorts = groupByDeadline(calls, WIDE_COHORT_MILLIS);
+        }
+        cohorts.forEach(cohort -> postCalls(cohort, PostKind.COHORT));
+    }
+
+    private static Collection<List<ScheduledCall>> groupByDeadline(List<ScheduledCall> calls, long rangeMillis) {
+        return calls.stream()
                 .collect(Collectors.groupingBy(
-                        call -> call.call().deadlineMillis() / COHORT_MILLIS, TreeMap::new, Collectors.toList()))
-                .values()
-                .forEach(cohort -> postCalls(cohort, PostKind.COHORT));
+                        call -> new CohortKey(call.owner(), call.call().deadlineMillis() / rangeMillis),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
     }
 
     private void sendUnpacedCalls() {
@@ -398,6 +415,7 @@ final class EndpointQueue {
     private void countPost(Post post, int sign) {
         if (!post.kind.isPaced()) {
             unpacedCallCount += sign * post.calls.size();
+ openCohortCount += post.kind == PostKind.COHORT ? sign : 0;
         } else {
             openPostCount += sign;
             recentPostCount += post.isOverdue ? 0 : sign;
@@ -426,7 +444,14 @@ final class EndpointQueue {
         if (post.calls.getFirst().isSuspect()) {
             suspectCallLimit = Math.max(suspectCallLimit, 2 * post.calls.size());
         }
-        endPost(post, index -> post.calls.get(index).recordOutcome(outcomes.apply(index)));
+        endPost(post, index -> {
+            EndpointBatch.Outcome outcome = outcomes.apply(index);
+            // An endpoint that answers without a decision does not keep its posts open.
+            if (post.kind == PostKind.COHORT && outcome.answered() && outcome.write() == null) {
+                responseNanos = context.getNowNanos() - post.startNanos;
+            }
+            return post.calls.get(index).recordOutcome(outcome);
+        });
     }
 
     private void recordFailure(Post post, EndpointBatch.Failure failure) {

@@ -103,6 +103,8 @@ class EndpointQueueTest {
         case "isActive", "hasLease", "isPending" -> true;
         case "getEpoch" -> Long.MAX_VALUE;
         case "addInternalWrite" -> writeCount++;
+ case "hashCode" -> 0;
+ case "equals" -> true;
         default -> null;
     });
     private final HostContext context =
@@ -124,7 +126,7 @@ class EndpointQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 1, NEW", "900, 2, NONE", "0, 2, NONE"})
+    @CsvSource({"100, 1, NEW", "900,3,COHORT", "0,3,COHORT"})
     void keepsInheritedRequestsToASlowEndpointApartFromYoungerOnes(
             int responseMillis, int postCount, EndpointBatch.MergeGroup group) {
         if (responseMillis > 0) {
@@ -139,6 +141,36 @@ class EndpointQueueTest {
 
         assertThat(posts).hasSize(postCount).allMatch(post -> post.group == group);
         assertThat(posts).flatMap(Post::listCalls).isEqualTo(inherited);
+    }
+
+    @Test
+    void postsInheritedRequestsTogetherOnlyIfTheirDeadlinesAreEqual() {
+        scheduler.resumeCalls(owner, List.of(new Call(1, 10), new Call(1, 10), new Call(1, 11)));
+        advanceTime(100);
+
+        assertThat(posts).map(post -> post.listCalls().size()).containsExactly(2, 1);
+    }
+
+    @Test
+    void groupsManyInheritedRequestsByRangesOfDeadlines() {
+        scheduler.resumeCalls(
+                owner,
+                IntStream.range(0, 640).<EndpointCall>mapToObj(number -> new Call(1, number)).toList());
+        advanceTime(100);
+
+        assertThat(posts).hasSize(10).allMatch(post -> post.listCalls().size() == 64);
+    }
+
+    @Test
+    void postsInheritedRequestsTogetherOnceTheEndpointHasAnsweredOneAsPending() {
+        scheduler.resumeCalls(owner, List.of(new Call(1, 0)));
+        advanceTime(1);
+        posts.removeFirst().answer(_ -> new EndpointBatch.Outcome(true, null));
+
+        scheduler.resumeCalls(owner, List.of(new Call(1, 100), new Call(1, 1_000)));
+        advanceTime(100);
+
+        assertThat(posts).map(post -> post.listCalls().size()).containsExactly(2);
     }
 
     @Test
