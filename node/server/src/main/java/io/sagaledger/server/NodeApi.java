@@ -1,5 +1,6 @@
 package io.sagaledger.server;
 
+import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.consensus.NodeIds;
@@ -46,7 +47,8 @@ final class NodeApi {
     /** Starts and returns the gateway, whose channels close with {@code apiLoops}. */
     Gateway startGateway() throws IOException {
         apiLoops.forEach(loop -> context.watchdog.addEventLoop("api", loop));
-        TlsReloader tls = context.tls;
+        threads.scheduleTask(RequestDispatcher.DECAY_INTERVAL, context.requests::decayRecentRequests);
+ TlsReloader tls = context.tls;
         NodeAddress self = config.self();
         InetSocketAddress address = new InetSocketAddress(self.listenHost(), self.apiPort());
         Gateway gateway = Gateway.start(
