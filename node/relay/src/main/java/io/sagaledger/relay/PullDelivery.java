@@ -211,7 +211,8 @@ final class PullDelivery {
             if (stream.getUnwrittenBytes() > 0) {
                 streamsToWrite.add(stream);
             }
-            stream.markOverdueEntries(
+            stream.shrinkBuffer();
+ stream.markOverdueEntries(
                     nowNanos, entry -> results.reportResult(entry.batch(), ResultType.STREAM_OVERDUE));
             state.addStreams(OpenStream.newBuilder()
                     .setParticipantId(stream.participantId)

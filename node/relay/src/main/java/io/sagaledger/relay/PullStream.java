@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /** One open stream of a participant: it numbers the lines, and keeps their batches until they are acknowledged. */
 final class PullStream {
     private static final byte[] SEQUENCE_PREFIX = "{\"sequence\":".getBytes(StandardCharsets.US_ASCII);
-    private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 10;
+    private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
+ private static final long MAX_SPARE_FACTOR = 8;
 
     /** A batch is acknowledged with its last line. */
     record Entry(RelayedBatch batch, long lastSequence, long addedNanos) {}
@@ -27,7 +28,8 @@ final class PullStream {
     private final ArrayDeque<Entry> unwrittenEntries = new ArrayDeque<>();
 
     private ByteWriter unwrittenLines = new ByteWriter();
-    private long oldestUnwrittenNanos;
+    private int recentWriteBytes;
+ private long oldestUnwrittenNanos;
     private long lastSequence;
     private long writtenSequence;
     private long acknowledgedSequence;
@@ -87,10 +89,17 @@ final class PullStream {
 
     private void clearUnwrittenLines() {
         unwrittenEntries.clear();
+        recentWriteBytes = Math.max(recentWriteBytes, unwrittenLines.size());
         unwrittenLines.clear();
-        if (unwrittenLines.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
-            unwrittenLines = new ByteWriter(MAX_RETAINED_BUFFER_BYTES);
+    }
+
+    /** Frees a buffer that is much larger than the writes since the previous call needed. */
+    void shrinkBuffer() {
+        if (unwrittenLines.isEmpty()
+                && unwrittenLines.getArray().length > Math.max(MAX_IDLE_BUFFER_BYTES, MAX_SPARE_FACTOR * recentWriteBytes)) {
+            unwrittenLines = new ByteWriter(MAX_IDLE_BUFFER_BYTES);
         }
+        recentWriteBytes = 0;
     }
 
     /** Returns false, and acknowledges nothing, if {@code sequence} has not been written. */

@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.engine.message.ClaimGrant;
@@ -24,7 +25,8 @@ final class Prefetcher {
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
 
-    private final IntArrayList sagaSlots = new IntArrayList();
+    private final List<RecordNoticeDelivered> deliveries = new ArrayList<>();
+ private final IntArrayList sagaSlots = new IntArrayList();
     private final List<AliasHash> aliases = new ArrayList<>();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -40,6 +42,7 @@ final class Prefetcher {
 
         sagaSlots.clear();
         aliases.clear();
+ deliveries.clear();
         for (MachineRequest request : requests) {
             collectRequest(request);
         }
@@ -58,7 +61,7 @@ final class Prefetcher {
         }
         if (request instanceof ResolveAlias resolution) {
             aliases.add(resolution.alias());
-        }
+ } else if (request instanceof RecordNoticeDelivered delivery) { deliveries.add(delivery); }
     }
 
     private void collectMessage(MachineMessage message) {
@@ -81,6 +84,7 @@ final class Prefetcher {
         return sum
                 + state.sagas.prefetchSagas(sagaSlots, accountIds)
                 + state.ledger.prefetchAccounts(accountIds)
-                + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
+                + (deliveries.isEmpty() ? 0 : state.notices.prefetchNotices(deliveries))
+ + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
     }
 }

@@ -82,7 +82,7 @@ final class Authenticator {
     }
 
     private @Nullable Credential findCredential(String tokenHash) {
-        Principal principal = settings.getNewest().tokens().get(tokenHash);
+        Principal principal = settings.findPrincipal(tokenHash);
         if (principal == null) {
             principal = findOperator(settings.getOperatorTokens(), tokenHash);
         }

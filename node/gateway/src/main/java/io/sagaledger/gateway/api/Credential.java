@@ -16,6 +16,6 @@ record Credential(Principal principal, String tokenHash) {
     boolean isRevoked(SettingsCache settings) {
         return principal.isOperator()
                 ? settings.getOperatorTokens().findRole(principal) == null
-                : !settings.getNewest().tokens().containsKey(tokenHash);
+                : settings.findPrincipal(tokenHash) == null;
     }
 }

@@ -100,6 +100,16 @@ final class Http2Handler extends Http2ConnectionHandler {
         }
     }
 
+    /** Netty would visit every open stream for queued content, and a bank has thousands that wait for their payees' banks. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) throws Http2Exception {
+        if (context.channel().isWritable()) {
+            clientConnection.scheduleFlush();
+        }
+        encoder().flowController().channelWritabilityChanged();
+        context.fireChannelWritabilityChanged();
+    }
+
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof HttpServerUpgradeHandler.UpgradeEvent upgrade) {

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.operation;
 
+import io.sagaledger.replica.machine.Principal;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.model.Bics;
 import io.sagaledger.model.OperatorTokens;
@@ -17,6 +19,11 @@ public final class SettingsCache {
     private final AtomicReference<Settings> newestResponse = new AtomicReference<>(Settings.EMPTY);
     private volatile BicIndex bicIndex = new BicIndex(Settings.EMPTY.version(), Map.of());
 
+    private volatile TokenIndex tokenIndex = new TokenIndex(Settings.EMPTY.version(), new ConcurrentHashMap<>());
+
+    /** The tokens that have been found in one version. Each lookup in the settings compares a dozen hashes. */
+    private record TokenIndex(long settingsVersion, Map<String, Principal> principalsByHash) {}
+
     private record BicIndex(long settingsVersion, Map<String, Settings.Participant> participantsByBic) {}
 
     public SettingsCache(Backend backend) {
@@ -25,6 +32,18 @@ public final class SettingsCache {
 
     public Settings getNewest() {
         return selectNewer(backend.getSettings(), Objects.requireNonNull(newestResponse.get()));
+    }
+
+    /** Returns the participant's principal for {@code tokenHash} in the newest settings, or null. */
+    public @Nullable Principal findPrincipal(String tokenHash) {
+        Settings settings = getNewest();
+        TokenIndex index = tokenIndex;
+        if (index.settingsVersion() != settings.version()) {
+            index = new TokenIndex(settings.version(), new ConcurrentHashMap<>());
+            tokenIndex = index;
+        }
+        Principal principal = index.principalsByHash().get(tokenHash);
+        return principal != null ? principal : index.principalsByHash().computeIfAbsent(tokenHash, settings.tokens()::get);
     }
 
     /** Returns the participant that has {@code bic}, of 11 characters, or else the one that has its head office's BIC, or null. */

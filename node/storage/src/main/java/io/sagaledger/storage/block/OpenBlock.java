@@ -20,7 +20,7 @@ public final class OpenBlock {
     private long[] values;
 
     /** For each record, the index of its first column in {@code values}, and above that of its content in {@code contents}. */
-    private final long[] starts = new long[MAX_RECORD_COUNT];
+    private long[] starts;
 
     private final ByteWriter contents;
     private int valueCount;
@@ -61,14 +61,15 @@ public final class OpenBlock {
         }
     }
 
-    private OpenBlock(int valueCapacity, int contentCapacity) {
+    private OpenBlock(int recordCapacity, int valueCapacity, int contentCapacity) {
+ starts = new long[recordCapacity];
         values = new long[valueCapacity];
         contents = new ByteWriter(contentCapacity);
     }
 
     /** Returns the block for which {@link #toByteArray} gave {@code bytes}. */
     public static OpenBlock fromByteArray(byte[] bytes) {
-        OpenBlock block = new OpenBlock(0, 0);
+        OpenBlock block = new OpenBlock(0, 0, 0);
         if (bytes.length > 0) {
             StoredBlock stored = StoredBlock.open(bytes);
             for (int index = 0; index < stored.size(); index++) {
@@ -92,7 +93,7 @@ public final class OpenBlock {
 
     /** Returns an empty block that shares no memory with this one, and has room for slightly more records. */
     public OpenBlock createSuccessor() {
-        return new OpenBlock(valueCount * 9 / 8, contents.size() * 9 / 8);
+        return new OpenBlock(Math.min(MAX_RECORD_COUNT, size * 5 / 4), valueCount * 5 / 4, contents.size() * 9 / 8);
     }
 
     public int size() {
@@ -119,7 +120,10 @@ public final class OpenBlock {
         int start = valueCount + 1;
         valueCount = start + Shapes.getColumnCount(shape);
         if (valueCount > values.length) {
-            values = Arrays.copyOf(values, 2 * Integer.highestOneBit(valueCount));
+            values = Arrays.copyOf(values, valueCount * 3 / 2);
+        }
+        if (size == starts.length) {
+            starts = Arrays.copyOf(starts, Math.min(MAX_RECORD_COUNT, 2 * size + 1));
         }
         values[start - 1] = shape;
         values[start + Shapes.CONTENT_LENGTH_COLUMN] = contentLength;
