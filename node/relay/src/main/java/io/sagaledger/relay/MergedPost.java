@@ -18,7 +18,7 @@ final class MergedPost {
     final PushEndpoint endpoint;
     final List<RelayedBatch> batches = new ArrayList<>(4);
     final boolean isCohort;
- long oldestSentNanos = Long.MAX_VALUE;
+    long oldestSentNanos = Long.MAX_VALUE;
     long startNanos;
     long overdueNanos;
 
@@ -33,7 +33,7 @@ final class MergedPost {
         this.endpoint = endpoint;
         body = new ByteWriter(expectedBytes);
         isCohort = group == MergeGroup.COHORT;
- isSealed = isCohort || group == MergeGroup.NONE;
+        isSealed = isCohort || group == MergeGroup.NONE;
     }
 
     boolean hasRoom(RelayedBatch batch, int textBytes) {

@@ -212,7 +212,7 @@ final class PullDelivery {
                 streamsToWrite.add(stream);
             }
             stream.shrinkBuffer();
- stream.markOverdueEntries(
+            stream.markOverdueEntries(
                     nowNanos, entry -> results.reportResult(entry.batch(), ResultType.STREAM_OVERDUE));
             state.addStreams(OpenStream.newBuilder()
                     .setParticipantId(stream.participantId)

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 final class PullStream {
     private static final byte[] SEQUENCE_PREFIX = "{\"sequence\":".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
- private static final long MAX_SPARE_FACTOR = 8;
+    private static final long MAX_SPARE_FACTOR = 8;
 
     /** A batch is acknowledged with its last line. */
     record Entry(RelayedBatch batch, long lastSequence, long addedNanos) {}
@@ -29,7 +29,7 @@ final class PullStream {
 
     private ByteWriter unwrittenLines = new ByteWriter();
     private int recentWriteBytes;
- private long oldestUnwrittenNanos;
+    private long oldestUnwrittenNanos;
     private long lastSequence;
     private long writtenSequence;
     private long acknowledgedSequence;
@@ -96,7 +96,8 @@ final class PullStream {
     /** Frees a buffer that is much larger than the writes since the previous call needed. */
     void shrinkBuffer() {
         if (unwrittenLines.isEmpty()
-                && unwrittenLines.getArray().length > Math.max(MAX_IDLE_BUFFER_BYTES, MAX_SPARE_FACTOR * recentWriteBytes)) {
+                && unwrittenLines.getArray().length
+                        > Math.max(MAX_IDLE_BUFFER_BYTES, MAX_SPARE_FACTOR * recentWriteBytes)) {
             unwrittenLines = new ByteWriter(MAX_IDLE_BUFFER_BYTES);
         }
         recentWriteBytes = 0;

@@ -37,7 +37,6 @@ final class PushDelivery {
     /** Per endpoint and scheduling interval. It spares the endpoint's accept queue, and lets quick responses free their connections. */
     private static final int MAX_COHORT_STARTS = 16;
 
-
     /** Stalled endpoints leave this fraction of the connections to the others, however many they are. */
     private static final int RESERVED_CONNECTION_DIVISOR = 8;
 
@@ -102,11 +101,14 @@ final class PushDelivery {
     }
 
     private void startDuePosts(PushEndpoint endpoint, long nowNanos) {
- int cohortLimit = Math.min(MAX_OPEN_COHORTS_PER_ENDPOINT, endpoint.openCohortCount + MAX_COHORT_STARTS);
+        int cohortLimit = Math.min(MAX_OPEN_COHORTS_PER_ENDPOINT, endpoint.openCohortCount + MAX_COHORT_STARTS);
         for (Iterator<MergedPost> posts = endpoint.waitingPosts.iterator(); posts.hasNext(); ) {
             MergedPost post = posts.next();
             boolean isExpired = nowNanos - post.oldestSentNanos >= Relay.MAX_WAIT_NANOS;
-            if (isExpired || (post.isCohort ? hasCohortConnection(endpoint, cohortLimit) : isDue(post, nowNanos) && hasConnection(endpoint))) {
+            if (isExpired
+                    || (post.isCohort
+                            ? hasCohortConnection(endpoint, cohortLimit)
+                            : isDue(post, nowNanos) && hasConnection(endpoint))) {
                 posts.remove();
                 endpoint.forgetWaitingPost(post);
                 waitingBytes -= post.getBodyBytes();
@@ -148,7 +150,9 @@ final class PushDelivery {
     /** Cohorts stop at half of that share, which leaves connections for new requests. */
     private boolean hasCohortConnection(PushEndpoint endpoint, int cohortLimit) {
         int freeCount = countFreeConnections(endpoint);
-        return endpoint.openCohortCount < cohortLimit && 2 * endpoint.openCohortCount < freeCount && endpoint.openCount < freeCount;
+        return endpoint.openCohortCount < cohortLimit
+                && 2 * endpoint.openCohortCount < freeCount
+                && endpoint.openCount < freeCount;
     }
 
     private int countFreeConnections(PushEndpoint endpoint) {

@@ -31,7 +31,6 @@ final class PushEndpoint {
     /** The part of {@code openCount} with {@link MergeGroup#COHORT}. */
     int openCohortCount;
 
-
     /** Whether a post has been overdue since the last answer. */
     boolean isStalled;
 
@@ -85,19 +84,20 @@ final class PushEndpoint {
     /** Returns whether a post that could take more lines may start, if such posts must be at least {@code spacingNanos} apart. */
     boolean isMergedPostDue(long nowNanos, long spacingNanos) {
         long nanosPerOpenPost = isStalled ? STALLED_INTERVAL_PER_OPEN_POST_NANOS : INTERVAL_PER_OPEN_POST_NANOS;
-        long intervalNanos = Math.max(spacingNanos, MIN_INTERVAL_NANOS + (openCount - openCohortCount) * nanosPerOpenPost);
+        long intervalNanos =
+                Math.max(spacingNanos, MIN_INTERVAL_NANOS + (openCount - openCohortCount) * nanosPerOpenPost);
         return nowNanos >= lastStartNanos + intervalNanos && nowNanos >= backoffStartNanos + backoffNanos;
     }
 
     void recordStart(MergedPost post) {
         openCount++;
- openCohortCount += post.isCohort ? 1 : 0;
+        openCohortCount += post.isCohort ? 1 : 0;
         lastStartNanos = post.isSealed ? lastStartNanos : post.startNanos;
     }
 
     void recordEnd(MergedPost post, Post.Status status, long nowNanos) {
         openCount--;
- openCohortCount -= post.isCohort ? 1 : 0;
+        openCohortCount -= post.isCohort ? 1 : 0;
         if (status == Post.Status.UNREACHABLE) {
             unreachableSinceNanos = isUnreachable() ? unreachableSinceNanos : nowNanos;
         } else if (status == Post.Status.ANSWERED || post.startNanos >= unreachableSinceNanos) {
@@ -107,7 +107,7 @@ final class PushEndpoint {
             backoffNanos = 0;
             isStalled &= post.batches.isEmpty();
             // Many endpoints answer notices and repeated requests at once, however long they take to decide.
- if (post.hasRequests() && !post.isCohort) {
+            if (post.hasRequests() && !post.isCohort) {
                 answerTimes.recordDuration(nowNanos - post.startNanos);
             }
         } else if (status != Post.Status.REFUSED

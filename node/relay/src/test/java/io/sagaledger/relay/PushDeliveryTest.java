@@ -91,7 +91,9 @@ class PushDeliveryTest {
         assertThat(largeCluster.posts).hasSizeBetween(16, 80);
 
         largeCluster.runFor(400);
-        assertThat(largeCluster.posts).hasSize(1_024).allMatch(post -> post.listLines().size() == 1);
+        assertThat(largeCluster.posts)
+                .hasSize(1_024)
+                .allMatch(post -> post.listLines().size() == 1);
 
         largeCluster.sendRequest(0, BANK);
         largeCluster.runFor(10);

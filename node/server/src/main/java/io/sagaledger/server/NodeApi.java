@@ -1,6 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.consensus.NodeIds;
@@ -12,6 +11,7 @@ import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.console.ConsoleRoutes;
+import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.placement.ClusterRoutes;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
@@ -48,7 +48,7 @@ final class NodeApi {
     Gateway startGateway() throws IOException {
         apiLoops.forEach(loop -> context.watchdog.addEventLoop("api", loop));
         threads.scheduleTask(RequestDispatcher.DECAY_INTERVAL, context.requests::decayRecentRequests);
- TlsReloader tls = context.tls;
+        TlsReloader tls = context.tls;
         NodeAddress self = config.self();
         InetSocketAddress address = new InetSocketAddress(self.listenHost(), self.apiPort());
         Gateway gateway = Gateway.start(

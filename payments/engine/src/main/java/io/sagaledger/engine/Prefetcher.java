@@ -1,6 +1,5 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.engine.message.ClaimGrant;
@@ -11,6 +10,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.alias.ResolveAlias;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class Prefetcher {
     private final LongArrayList keyHashes = new LongArrayList();
 
     private final List<RecordNoticeDelivered> deliveries = new ArrayList<>();
- private final IntArrayList sagaSlots = new IntArrayList();
+    private final IntArrayList sagaSlots = new IntArrayList();
     private final List<AliasHash> aliases = new ArrayList<>();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -42,7 +42,7 @@ final class Prefetcher {
 
         sagaSlots.clear();
         aliases.clear();
- deliveries.clear();
+        deliveries.clear();
         for (MachineRequest request : requests) {
             collectRequest(request);
         }
@@ -61,7 +61,9 @@ final class Prefetcher {
         }
         if (request instanceof ResolveAlias resolution) {
             aliases.add(resolution.alias());
- } else if (request instanceof RecordNoticeDelivered delivery) { deliveries.add(delivery); }
+        } else if (request instanceof RecordNoticeDelivered delivery) {
+            deliveries.add(delivery);
+        }
     }
 
     private void collectMessage(MachineMessage message) {
@@ -85,6 +87,6 @@ final class Prefetcher {
                 + state.sagas.prefetchSagas(sagaSlots, accountIds)
                 + state.ledger.prefetchAccounts(accountIds)
                 + (deliveries.isEmpty() ? 0 : state.notices.prefetchNotices(deliveries))
- + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
+                + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
     }
 }

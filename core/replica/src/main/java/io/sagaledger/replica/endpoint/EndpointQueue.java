@@ -1,15 +1,14 @@
 package io.sagaledger.replica.endpoint;
 
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -155,7 +154,7 @@ final class EndpointQueue {
 
     private int openPostCount;
     private int unpacedCallCount;
- private int openCohortCount;
+    private int openCohortCount;
     private long nextPostNanos = Long.MIN_VALUE;
     /** 0 after a success. */
     private long backoffNanos;
@@ -415,7 +414,7 @@ final class EndpointQueue {
     private void countPost(Post post, int sign) {
         if (!post.kind.isPaced()) {
             unpacedCallCount += sign * post.calls.size();
- openCohortCount += post.kind == PostKind.COHORT ? sign : 0;
+            openCohortCount += post.kind == PostKind.COHORT ? sign : 0;
         } else {
             openPostCount += sign;
             recentPostCount += post.isOverdue ? 0 : sign;

@@ -106,7 +106,8 @@ public final class ResultResolver {
     private void queueBulkRead(ApplyResult.BulkRead bulk, Consumer<Reply> callback) {
         long readId = ++lastReadId;
         openReads.add(readId, callback);
-        bulkReads.addRead(bulk.getQueueId(),
+        bulkReads.addRead(
+                bulk.getQueueId(),
                 bulk.recordCount(),
                 () -> finishRead(
                         readId,

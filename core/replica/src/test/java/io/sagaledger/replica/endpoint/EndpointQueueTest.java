@@ -103,8 +103,8 @@ class EndpointQueueTest {
         case "isActive", "hasLease", "isPending" -> true;
         case "getEpoch" -> Long.MAX_VALUE;
         case "addInternalWrite" -> writeCount++;
- case "hashCode" -> 0;
- case "equals" -> true;
+        case "hashCode" -> 0;
+        case "equals" -> true;
         default -> null;
     });
     private final HostContext context =
@@ -155,7 +155,9 @@ class EndpointQueueTest {
     void groupsManyInheritedRequestsByRangesOfDeadlines() {
         scheduler.resumeCalls(
                 owner,
-                IntStream.range(0, 640).<EndpointCall>mapToObj(number -> new Call(1, number)).toList());
+                IntStream.range(0, 640)
+                        .<EndpointCall>mapToObj(number -> new Call(1, number))
+                        .toList());
         advanceTime(100);
 
         assertThat(posts).hasSize(10).allMatch(post -> post.listCalls().size() == 64);

@@ -20,7 +20,6 @@ final class EventReplay {
     /** A shard is read one page at a time, which takes up to 100 ms on a busy node, and a large participant has 4,000 new events/s in each. */
     private static final int MAX_PAGE_LIMIT = 1_024;
 
-
     /** Beyond both of these limits, the buffers are discarded and start again at a later round. */
     private static final long MAX_BUFFERED_BYTES = 4L << 20;
 

@@ -1,15 +1,15 @@
 package io.sagaledger.gateway.operation;
 
-import io.sagaledger.replica.machine.Principal;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.model.Bics;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.replica.machine.Principal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,9 @@ public final class SettingsCache {
             tokenIndex = index;
         }
         Principal principal = index.principalsByHash().get(tokenHash);
-        return principal != null ? principal : index.principalsByHash().computeIfAbsent(tokenHash, settings.tokens()::get);
+        return principal != null
+                ? principal
+                : index.principalsByHash().computeIfAbsent(tokenHash, settings.tokens()::get);
     }
 
     /** Returns the participant that has {@code bic}, of 11 characters, or else the one that has its head office's BIC, or null. */

@@ -1,6 +1,5 @@
 package io.sagaledger.server.dispatch;
 
-import java.time.Duration;
 import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.RequestChannel;
@@ -14,6 +13,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.routing.ClientSink;
 import io.sagaledger.server.thread.Actor;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -158,7 +158,7 @@ public final class RequestDispatcher {
     void submitBatch(int worker, RequestBatch batch) {
         openRequestCount.addAndGet(batch.getRequestCount());
         recentRequestCount.addAndGet(batch.getRequestCount());
- if (stopping || stalled) {
+        if (stopping || stalled) {
             batch.refuseRequests(stopping ? STOPPING : STALLED);
         } else if (!offerTask(worker, batch::submitRequests, batch.getRequestCount())) {
             batch.refuseRequests(Backend.OVERLOADED);

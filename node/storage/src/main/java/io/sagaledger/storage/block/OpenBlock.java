@@ -62,7 +62,7 @@ public final class OpenBlock {
     }
 
     private OpenBlock(int recordCapacity, int valueCapacity, int contentCapacity) {
- starts = new long[recordCapacity];
+        starts = new long[recordCapacity];
         values = new long[valueCapacity];
         contents = new ByteWriter(contentCapacity);
     }

@@ -1,8 +1,7 @@
 package io.sagaledger.engine.table;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.IntArrayList;
-import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.MalformedDataException;
@@ -25,6 +24,7 @@ import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
 import java.util.Comparator;

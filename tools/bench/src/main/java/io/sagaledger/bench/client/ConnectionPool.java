@@ -20,6 +20,9 @@ final class ConnectionPool {
     /** After this time, an unused HTTP/1.1 connection is closed, unless it is the last one to its node. A shorter one causes steady TLS handshakes. */
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** A bank's connections are checked this seldom while their nodes are healthy, because only the operations' timeout applies then. */
+    private static final long HEALTHY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final EventLoop eventLoop;
     private final ClientContext context;
     private final ClientConfig config;
@@ -35,6 +38,7 @@ final class ConnectionPool {
     private final int[] openCountsByNode;
     private final int maxConnectionCount;
     private long flushCount;
+    private long nextHealthyCheckNanos = System.nanoTime();
 
     ConnectionPool(EventLoop eventLoop, ClientContext context, ClientConfig config, Connection.Listener listener) {
         this.eventLoop = eventLoop;
@@ -77,6 +81,10 @@ final class ConnectionPool {
         return connection;
     }
 
+    boolean hasUnflushedRequests() {
+        return !unflushedConnections.isEmpty();
+    }
+
     void flushConnections() {
         flushCount++;
         int keptCount = 0;
@@ -93,6 +101,10 @@ final class ConnectionPool {
 
     /** With {@code eventLoopStalled}, answers may be waiting unread in the sockets, so silence proves nothing. */
     void closeExpiredConnections(long nowNanos, boolean eventLoopStalled) {
+        if (config.affinity() != null && nowNanos - nextHealthyCheckNanos < 0 && !hasUnhealthyOrExhaustedNode()) {
+            return;
+        }
+        nextHealthyCheckNanos = nowNanos + HEALTHY_CHECK_INTERVAL_NANOS;
         long operationTimeoutNanos = config.operationTimeout().toNanos();
         // By index, because the result of a closed connection may open another.
         for (int index = 0; index < openConnections.size(); index++) {
@@ -113,6 +125,20 @@ final class ConnectionPool {
         Arrays.fill(openCountsByNode, 0);
         openConnections.forEach(
                 connection -> openCountsByNode[connection.getNode().index()]++);
+    }
+
+    private boolean hasUnhealthyOrExhaustedNode() {
+        for (int index = 0; index < openCountsByNode.length; index++) {
+            int openCount = openCountsByNode[index];
+            if (openCount >= maxConnectionCount
+                    || (openCount > 0
+                            && context.health()
+                                    .failsHealthCheck(
+                                            context.cluster().getNodes().get(index)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Connection openConnection(Node node) {

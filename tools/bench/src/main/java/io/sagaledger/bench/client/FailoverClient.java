@@ -55,6 +55,9 @@ public final class FailoverClient {
     private int outstandingCount;
     private boolean active;
 
+    /** Whether a flush has nothing to do until an operation is added or ends, or the timeouts are checked. */
+    private boolean awaitsResults;
+
     /** After a call of {@code activationListener}, the client must be flushed until {@link #flushConnections} returns true. */
     public FailoverClient(
             EventLoop eventLoop,
@@ -96,6 +99,10 @@ public final class FailoverClient {
 
     /** Starts the retries that are due, writes buffered requests and closes connections that timed out. Returns true if nothing is outstanding. */
     public boolean flushConnections(long nowNanos) {
+        if (awaitsResults && nowNanos - nextTimeoutCheckNanos < 0) {
+            lastFlushNanos = nowNanos;
+            return false;
+        }
         startWaitingRequests(nowNanos);
         while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
             dueRetries.add(retries.remove().operation());
@@ -114,6 +121,11 @@ public final class FailoverClient {
             history.flush();
         }
         active = outstandingCount > 0;
+        awaitsResults = active
+                && waitingRequests.isEmpty()
+                && retries.isEmpty()
+                && dueRetries.isEmpty()
+                && !connections.hasUnflushedRequests();
         return !active;
     }
 
@@ -126,6 +138,7 @@ public final class FailoverClient {
             return false;
         }
         outstandingCount += operationCount;
+        awaitsResults = false;
         if (!active) {
             active = true;
             lastFlushNanos = nowNanos;
@@ -231,6 +244,7 @@ public final class FailoverClient {
     private final class ConnectionListener implements Connection.Listener {
         @Override
         public void onAttemptResult(Node node, Operation operation, Result result, long nowNanos) {
+            awaitsResults = false;
             if (history != null) {
                 history.recordAttempt(node, operation, result, nowNanos);
             }

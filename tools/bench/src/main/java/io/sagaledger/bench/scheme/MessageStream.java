@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 final class MessageStream implements LineStream.Listener {
     private static final long BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** That of the Java client. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Bank bank;
     private final BankWorker worker;
     private final FailoverClient client;
     private final @Nullable IsoBank isoBank;
     private String streamId = "";
     private long sequence;
+    private long acknowledgedSequence;
+    private boolean acknowledgementScheduled;
 
     MessageStream(Bank bank, BankWorker worker, FailoverClient client) {
         this(bank, worker, client, null);
@@ -46,12 +51,13 @@ final class MessageStream implements LineStream.Listener {
     @Override
     public void onOpen(Node node) {
         sequence = 0;
+        acknowledgedSequence = 0;
     }
 
     @Override
     public void readLines(JsonLineReader reader) throws IOException {
         long nowNanos = System.nanoTime();
-        long acknowledgedSequence = sequence;
+
         while (reader.hasNextLine()) {
             var line = new Result();
             ResultParser.readBody(reader, line);
@@ -63,7 +69,17 @@ final class MessageStream implements LineStream.Listener {
                 reportViolation("no error for acknowledgements of received lines", line);
             }
         }
+        if (sequence != acknowledgedSequence && !acknowledgementScheduled) {
+            acknowledgementScheduled = true;
+            worker.scheduleAnswer(bank, nowNanos + ACKNOWLEDGEMENT_DELAY_NANOS, this::sendAcknowledgement);
+        }
+    }
+
+    private void sendAcknowledgement() {
+        acknowledgementScheduled = false;
         if (sequence != acknowledgedSequence) {
+            acknowledgedSequence = sequence;
+            long nowNanos = System.nanoTime();
             client.submitOperation(new Acknowledgement(nowNanos), nowNanos);
         }
     }

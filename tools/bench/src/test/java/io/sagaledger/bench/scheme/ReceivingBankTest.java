@@ -80,13 +80,15 @@ class ReceivingBankTest {
     }
 
     @Test
-    void pullingBankAcknowledgesAtOnceAndDrawsOneDelayPerLine() throws IOException {
+    void pullingBankAcknowledgesWithin50MillisecondsAndDrawsOneDelayPerLine() throws IOException {
         FailoverClient client = fixture.createUnflushedClient();
 
         new MessageStream(bank, fixture.worker, client)
                 .readLines(SchemeFixture.createReader(
                         "{\"stream\":\"7\"}\n\n" + formatPulledLine(1, approved) + formatPulledLine(2, declined)));
 
+        fixture.worker.runTimers(
+                findDecision(approved).dueNanos() - findDecision(approved).delayNanos() + 51_000_000);
         assertThat(client.getOutstandingCount()).as("the acknowledgement").isOne();
         assertThat(findDecision(approved)).isNotEqualTo(findDecision(declined));
         fixture.worker.runTimers(Math.min(
