@@ -67,13 +67,26 @@ final class ViewReader implements HistoryReader {
 
     @Override
     public List<HistoryRecord> findByKeyHash(long keyHash, long minTimeMillis) {
-        return listMatches(keyHash, Math.max(firstKeyOffset, history.findFirstOffsetAt(minTimeMillis)));
+        return listMatches(keyHash, findFirstKeyOffset(minTimeMillis));
+    }
+
+    @Override
+    public <T> @Nullable T findNewestUnexpired(
+            long keyHash, long minTimeMillis, Function<HistoryRecord, @Nullable T> mapper) {
+        return mapNewestMatch(keyHash, findFirstKeyOffset(minTimeMillis), mapper);
+    }
+
+    private long findFirstKeyOffset(long minTimeMillis) {
+        return Math.max(firstKeyOffset, history.findFirstOffsetAt(minTimeMillis));
     }
 
     @Override
     public <T> @Nullable T findNewest(long keyHash, long minTimeMillis, Function<HistoryRecord, @Nullable T> mapper) {
+        return mapNewestMatch(keyHash, Math.min(firstIndexedOffset, history.findFirstOffsetAt(minTimeMillis)), mapper);
+    }
+
+    private <T> @Nullable T mapNewestMatch(long keyHash, long minOffset, Function<HistoryRecord, @Nullable T> mapper) {
         List<T> results = new ArrayList<>(1);
-        long minOffset = Math.min(firstIndexedOffset, history.findFirstOffsetAt(minTimeMillis));
         visitCandidateOffsets(keyHash, minOffset, offset -> {
             HistoryRecord record = readMatch(keyHash, minOffset, offset);
             T result = record == null ? null : mapper.apply(record);

@@ -53,6 +53,16 @@ public interface HistoryReader {
         return findByKeyHash(keyHash);
     }
 
+    /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long, long)}, without reading older ones. */
+    default <T> @Nullable T findNewestUnexpired(
+            long keyHash, long minTimeMillis, Function<HistoryRecord, @Nullable T> mapper) {
+        return findByKeyHash(keyHash, minTimeMillis).stream()
+                .map(mapper)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long)}, without reading older ones. */
     default <T> @Nullable T findNewest(long keyHash, Function<HistoryRecord, @Nullable T> mapper) {
         return findNewest(keyHash, Long.MIN_VALUE, mapper);

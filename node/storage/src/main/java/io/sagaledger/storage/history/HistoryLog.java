@@ -138,8 +138,14 @@ public final class HistoryLog {
     private @Nullable Frame findBufferedFrame(long offset) {
         Frame frame = recentFrames.findFrame(offset);
         if (frame == null) {
-            var cursor = new RecordCursor(
-                    createLocalView().dropPagesBefore(buffers.getFirst().firstPage()), context.keyHashPredictor());
+            HistoryView view = createLocalView();
+            // These can be older than the buffers.
+            Frame tailFrame = view.findTailFrame(offset);
+            if (tailFrame != null) {
+                return tailFrame;
+            }
+            var cursor =
+                    new RecordCursor(view.dropPagesBefore(buffers.getFirst().firstPage()), context.keyHashPredictor());
             if (cursor.seekTo(offset)) {
                 frame = cursor.getFrame();
                 recentFrames.addFrame(frame);

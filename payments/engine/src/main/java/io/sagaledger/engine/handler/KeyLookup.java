@@ -23,6 +23,7 @@ import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -58,8 +59,11 @@ public final class KeyLookup implements KeyScope {
 
         @Nullable
         TransferRecord findInHistory(HistoryReader reader) {
-            List<HistoryRecord> records = reader.findByKeyHash(keyHash, cutoffMillis);
-            TransferRecord unexpired = TransferRecords.findFirstMatch(records, shard, this);
+            List<HistoryRecord> records = new ArrayList<>(1);
+            TransferRecord unexpired = reader.findNewestUnexpired(keyHash, cutoffMillis, record -> {
+                records.add(record);
+                return TransferRecords.findFirstMatch(List.of(record), shard, this);
+            });
             if (unexpired == null) {
                 unexpired = findFirstLeg(reader, records);
             }
