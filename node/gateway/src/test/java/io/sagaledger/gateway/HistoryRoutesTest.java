@@ -1,5 +1,12 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.model.operation.window.GetWindowTotals;
+import io.sagaledger.model.operation.window.GetWindow;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.ParticipantRows;
+import io.sagaledger.model.SettlementWindow;
+import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.PositionTable;
 import static io.sagaledger.gateway.FakeBackend.TIME_MILLIS;
 import static io.sagaledger.gateway.FakeBackend.TRANSFER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,6 +111,52 @@ class HistoryRoutesTest extends GatewayTestBase {
                 .as("the key is hidden from the payee")
                 .isTrue();
         assertThat(ExportCursor.parse(reply.getText("next_cursor"))).isEqualTo(page.nextCursor());
+    }
+
+    @Test
+    void confirmsOnlyThePagesOfACamt053ThatTheNearestReplicaRefuses() throws Exception {
+        Response.Transfer payment = FakeBackend.createCompletedTransfer("key");
+        Map<Integer, String> namesById = Map.of(payment.payerParticipantId(), "bank");
+        PositionTable totals = PositionTable.createWithCounts();
+        totals.addPayment(
+                payment.payerParticipantId(),
+                payment.payeeParticipantId(),
+                CurrencyCodes.toNumber(payment.currency()),
+                payment.capturedAmount(),
+                0);
+        int laggingShard = 1;
+        backend.override = request -> switch (request) {
+            case GetWindow _ ->
+                new Response.Window(
+                        new SettlementWindow(1, TIME_MILLIS, TIME_MILLIS, TIME_MILLIS, false),
+                        new ParticipantRows(namesById, new long[0]));
+            case GetWindowTotals read ->
+                new Response.WindowTotals(new ParticipantRows(
+                        Map.of(), read.shard() == laggingShard ? totals.copyRows(payment.payerParticipantId()) : new long[0]));
+            case ExportHistory read when read.shard() == laggingShard && !read.confirmed() ->
+                new Response.Problem(ErrorCode.INVALID_STATE, "not sealed");
+            case ExportHistory read ->
+                new Response.ExportPage(
+                        read.shard() == laggingShard
+                                ? List.of(new ExportedTransfer(TIME_MILLIS, TIME_MILLIS, payment))
+                                : List.of(),
+                        List.of(),
+                        List.of(),
+                        payment.payerParticipantId(),
+                        1,
+                        null,
+                        false);
+            default -> null;
+        };
+
+        String document = sendUnchecked(buildRequest(FakeBackend.PAYER_TOKEN, "GET /v1/windows/1/statement", ""))
+                .body();
+
+        assertThat(document).contains(TRANSFER_ID.toApiString()).endsWith("</Document>");
+        assertThat(backend.requests)
+                .filteredOn(ExportHistory.class::isInstance)
+                .extracting(Request::confirmed)
+                .containsExactly(false, false, true, false);
     }
 
     @Test
