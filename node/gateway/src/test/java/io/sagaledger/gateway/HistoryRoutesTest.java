@@ -1,30 +1,30 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.model.operation.window.GetWindowTotals;
-import io.sagaledger.model.operation.window.GetWindow;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.ParticipantRows;
-import io.sagaledger.model.SettlementWindow;
-import io.sagaledger.model.CurrencyCodes;
-import io.sagaledger.model.PositionTable;
 import static io.sagaledger.gateway.FakeBackend.TIME_MILLIS;
 import static io.sagaledger.gateway.FakeBackend.TRANSFER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedBalance;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.ParticipantRows;
+import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferTerms;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
+import io.sagaledger.model.operation.window.GetWindow;
+import io.sagaledger.model.operation.window.GetWindowTotals;
 import io.sagaledger.replica.routing.Reply;
 import java.time.Duration;
 import java.util.Collections;
@@ -132,8 +132,10 @@ class HistoryRoutesTest extends GatewayTestBase {
                         new ParticipantRows(namesById, new long[0]));
             case GetWindowTotals read ->
                 new Response.WindowTotals(new ParticipantRows(
-                        Map.of(), read.shard() == laggingShard ? totals.copyRows(payment.payerParticipantId()) : new long[0]));
-            case ExportHistory read when read.shard() == laggingShard && !read.confirmed() ->
+                        Map.of(),
+                        read.shard() == laggingShard ? totals.copyRows(payment.payerParticipantId()) : new long[0]));
+            case ExportHistory read
+            when read.shard() == laggingShard && !read.confirmed() ->
                 new Response.Problem(ErrorCode.INVALID_STATE, "not sealed");
             case ExportHistory read ->
                 new Response.ExportPage(

@@ -26,6 +26,10 @@ import java.util.SplittableRandom;
 
 /** Looks for a payment's settlement on every route that can reveal it, and reads the payee directly after each answer or notice. */
 final class SettlementObservers {
+    /** The contents that need no closed window. */
+    private static final List<ExportHistory.Content> RANGE_CONTENTS =
+            List.of(ExportHistory.Content.TRANSFERS, ExportHistory.Content.ENTRIES, ExportHistory.Content.BALANCES);
+
     private static final int POLL_COUNT = 3;
     private static final int PAGE_SIZE = 100;
     private static final long EXPORTED_MILLIS = 1_000;
@@ -75,7 +79,7 @@ final class SettlementObservers {
     }
 
     private Request createExport(int shard, boolean confirmed) {
-        ExportHistory.Content content = Randoms.chooseElement(random, List.of(ExportHistory.Content.values()));
+        ExportHistory.Content content = Randoms.chooseElement(random, RANGE_CONTENTS);
         var range = new TimeRange(cluster.getScheduler().getWallMillis() - EXPORTED_MILLIS, Long.MAX_VALUE);
         return new ExportHistory(shard, content, range, null, 0, PAGE_SIZE, null, confirmed);
     }
