@@ -32,7 +32,7 @@ public final class Result {
     public String reasonCode = "";
     public String reference = "";
 
-    /** Only set for a transaction of a pacs.002. */
+    /** The {@code transaction_id}, or the {@code OrgnlTxId} of a pacs.002. */
     public String txId = "";
 
     /** The ISO 20022 message of a request or a notice. */

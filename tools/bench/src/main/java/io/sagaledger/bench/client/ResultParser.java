@@ -35,6 +35,7 @@ public final class ResultParser {
         EPOCH,
         STREAM,
         DOCUMENT,
+        TRANSACTION_ID,
         ERROR
     }
 
@@ -103,6 +104,7 @@ public final class ResultParser {
                 case EPOCH -> result.epoch = reader.readLong();
                 case STREAM -> result.streamId = reader.readString();
                 case DOCUMENT -> result.document = reader.readString();
+                case TRANSACTION_ID -> result.txId = reader.readString();
                 case ERROR -> readBody(reader, result);
                 case CODE -> result.code = reader.readString();
                 case DETAIL -> result.detail = reader.readString();

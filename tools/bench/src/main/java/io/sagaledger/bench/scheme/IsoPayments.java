@@ -109,8 +109,11 @@ final class IsoPayments {
             return false;
         }
         Result report = reports.getFirst();
+        // A payment that has expired without the claim of its id may be a duplicate, so only the platform's id names it.
+        boolean isUnclaimed = notice.txId.isEmpty() && notice.reason.equals("expired");
         return report.transferId.equals(notice.transferId)
-                && report.reference.equals(notice.reference)
+                && report.txId.equals(isUnclaimed ? notice.transferId : notice.txId)
+                && report.reference.equals(isUnclaimed ? "" : notice.reference)
                 && report.state == (notice.type == MessageType.CREDITED ? SagaState.COMPLETED : SagaState.COMPENSATED)
                 && report.reason.equals(notice.reason)
                 && (notice.reasonCode.isEmpty() || report.reasonCode.equals(notice.reasonCode));
