@@ -120,7 +120,9 @@ public final class WindowCloser implements AutoCloseable {
         long sent = 0;
         int exportedWindowCount = 0;
         long exportedPaymentCount = 0;
-        for (int id = start.window() + 1; id <= end.window(); id++) {
+        int usedWindowCount = 0;
+        // Counts from the end, because the first windows have only the warm-up.
+        for (int id = end.window(); id > start.window(); id--) {
             List<Window.Position> positions = getPositions(awaitResult(client.getWindow(id, null)));
             if (!positions.equals(positionsAtClose.getOrDefault(id, positions))) {
                 violationLog.addViolation("window=%d has changed since it was closed".formatted(id));
@@ -128,12 +130,14 @@ public final class WindowCloser implements AutoCloseable {
             sent += positions.stream()
                     .mapToLong(position -> position.sent().longValue())
                     .sum();
-            // Counts from the end, because the first windows have only the warm-up.
-            if (Math.ceil(fraction * (end.window() - id + 1)) > Math.ceil(fraction * (end.window() - id))) {
+            // An empty window, such as one after the load, is exported in addition to the sample.
+            long paymentCount = positions.stream().mapToLong(Window.Position::sentCount).sum();
+            boolean isSampled = Math.ceil(fraction * (usedWindowCount + 1)) > Math.ceil(fraction * usedWindowCount);
+            usedWindowCount += paymentCount > 0 ? 1 : 0;
+            if (isSampled) {
                 checkExport(id, positions);
                 exportedWindowCount++;
-                exportedPaymentCount +=
-                        positions.stream().mapToLong(Window.Position::sentCount).sum();
+                exportedPaymentCount += paymentCount;
             }
         }
         // Other generators may be running. Differences are exact even if the totals have overflowed.
