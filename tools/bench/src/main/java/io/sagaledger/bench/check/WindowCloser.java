@@ -131,7 +131,8 @@ public final class WindowCloser implements AutoCloseable {
                     .mapToLong(position -> position.sent().longValue())
                     .sum();
             // An empty window, such as one after the load, is exported in addition to the sample.
-            long paymentCount = positions.stream().mapToLong(Window.Position::sentCount).sum();
+            long paymentCount =
+                    positions.stream().mapToLong(Window.Position::sentCount).sum();
             boolean isSampled = Math.ceil(fraction * (usedWindowCount + 1)) > Math.ceil(fraction * usedWindowCount);
             usedWindowCount += paymentCount > 0 ? 1 : 0;
             if (isSampled) {

@@ -1,10 +1,11 @@
 package io.sagaledger.bench.scheme;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sagaledger.bench.client.MessageType;
 import io.sagaledger.bench.client.Result;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IsoPaymentsTest {
     @ParameterizedTest
@@ -26,7 +27,8 @@ class IsoPaymentsTest {
         notice.reason = reason;
         notice.document = "<TxInfAndSts>"
                 + (endToEndId.isEmpty() ? "" : "<OrgnlEndToEndId>%s</OrgnlEndToEndId>".formatted(endToEndId))
-                + "<OrgnlTxId>%s</OrgnlTxId><TxSts>RJCT</TxSts><Cd>AB03</Cd><AddtlInf>%s</AddtlInf><ClrSysRef>2-a-1</ClrSysRef>".formatted(txId, reason);
+                + "<OrgnlTxId>%s</OrgnlTxId><TxSts>RJCT</TxSts><Cd>AB03</Cd><AddtlInf>%s</AddtlInf><ClrSysRef>2-a-1</ClrSysRef>"
+                        .formatted(txId, reason);
 
         assertThat(IsoPayments.matchesNotice(notice)).isEqualTo(matches);
     }
