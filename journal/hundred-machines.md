@@ -132,3 +132,8 @@ of the volume if that is less, which was 17 GB here. The accounts' history and t
 For the same reason no generator could finish its last check, which creates a hold, and each reported that as its only violation. The checks of the keys, the balances and the audit had passed.
 
 Afterwards all nodes were killed, and started with an empty page cache and no ahead-of-time cache. They were ready after **25 to 31 s**, and those of the site that had been dead for three minutes after 39 to 43 s. The target is 20 s. No payment had committed for about four minutes before, so this is not a restart under load.
+
+### With volumes of their own
+
+5. What limits `scheme` between 200,000 and 600,000/s in this shape, and does it survive the death of a site and a machine at that rate with a billion accounts? How long do a deep audit, a rebuild and the backup of a node's shards take there?
+   The rates need the 400 cores, and the accounts need the heaps. A short run with few accounts finds the rate first.
