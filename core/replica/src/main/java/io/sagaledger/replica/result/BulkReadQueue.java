@@ -10,8 +10,8 @@ import java.util.Map;
  * gateways' memory budgets.
  */
 final class BulkReadQueue {
-    /** A read ends in a later cycle, so one at a time would limit a participant to about 200 per second. */
-    private static final int MAX_RUNNING_RECORD_COUNT = 64;
+    /** A read ends in a later cycle, which takes up to 100 ms on a busy node. This is half of the largest page. */
+    static final int MAX_RUNNING_RECORD_COUNT = 512;
 
     private record Read(int recordCount, Runnable start) {}
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BulkReadQueueTest {
-    private static final int PAGE_SIZE = 100;
+    private static final int PAGE_SIZE = 1_000;
 
     @Test
     void runsOneLargeReadPerParticipantAtATime() {
@@ -29,16 +29,16 @@ class BulkReadQueueTest {
         BulkReadQueue queue = new BulkReadQueue();
         List<String> started = new ArrayList<>();
 
-        List.of("a", "b", "c").forEach(name -> queue.addRead(1, 32, () -> started.add(name)));
+        List.of("a", "b", "c").forEach(name -> queue.addRead(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2, () -> started.add(name)));
         queue.addRead(1, PAGE_SIZE, () -> started.add("page"));
         queue.addRead(1, 1, () -> started.add("d"));
         assertThat(started).containsExactly("a", "b");
 
-        queue.onReadEnded(1, 32);
-        queue.onReadEnded(1, 32);
+        queue.onReadEnded(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2);
+        queue.onReadEnded(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2);
         assertThat(started).containsExactly("a", "b", "c");
 
-        queue.onReadEnded(1, 32);
+        queue.onReadEnded(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2);
         assertThat(started).containsExactly("a", "b", "c", "page");
 
         queue.onReadEnded(1, PAGE_SIZE);
