@@ -137,3 +137,4 @@ Afterwards all nodes were killed, and started with an empty page cache and no ah
 
 5. What limits `scheme` between 200,000 and 600,000/s in this shape, and does it survive the death of a site and a machine at that rate with a billion accounts? How long do a deep audit, a rebuild and the backup of a node's shards take there?
    The rates need the 400 cores, and the accounts need the heaps. A short run with few accounts finds the rate first.
+6. Why did the largest bank's payments wait for seconds in its own site at 600,000/s, and which collector settings suit such a node? 5 x 2 machines at 120,000/s have the same load per node and shard, which one shared host cannot give.
