@@ -1,5 +1,7 @@
 package io.sagaledger.replica.admission;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 /**
  * Finds the participant that dominates a shard's log while others use it too. Every replica applies the writes of all sites, so all find
  * the same one without a message.
@@ -21,6 +23,7 @@ final class DominanceDetector {
     private int countedId = NONE;
     private int intervalCount;
     private int intervalCountOfCountedId;
+    private int intervalDecisionCountOfCountedId;
     private long intervalStartNanos;
     private double ownCount;
     private double otherCount;
@@ -30,9 +33,10 @@ final class DominanceDetector {
         intervalStartNanos = nowNanos;
     }
 
-    void countAppliedWrite(int participantId) {
+    void countAppliedWrite(int participantId, WorkClass workClass) {
         intervalCount++;
         intervalCountOfCountedId += participantId == countedId ? 1 : 0;
+        intervalDecisionCountOfCountedId += participantId == countedId && workClass == WorkClass.DECISION ? 1 : 0;
         candidateId = voteCount == 0 ? participantId : candidateId;
         voteCount += participantId == candidateId ? 1 : -1;
     }
@@ -44,7 +48,9 @@ final class DominanceDetector {
         // The votes that remain are a lower bound of a new candidate's writes.
         boolean sameCandidate = candidateId == countedId;
         int count = sameCandidate ? intervalCountOfCountedId : voteCount;
-        ownCount = (sameCandidate ? COUNT_DECAY * ownCount : 0) + count;
+        // A payment and a decision count once, because a bank with an endpoint submits no verdicts and one that pulls does.
+        int pairCount = sameCandidate ? Math.min(intervalDecisionCountOfCountedId, count - intervalDecisionCountOfCountedId) : 0;
+        ownCount = (sameCandidate ? COUNT_DECAY * ownCount : 0) + count - pairCount;
         otherCount = (sameCandidate ? COUNT_DECAY * otherCount : 0) + intervalCount - count;
         dominantId = ownCount > SurgeDetector.MIN_EXCESS_FACTOR * otherCount
                         && otherCount > MIN_PROTECTED_FRACTION * ownCount
@@ -54,6 +60,7 @@ final class DominanceDetector {
         voteCount = 0;
         intervalCount = 0;
         intervalCountOfCountedId = 0;
+        intervalDecisionCountOfCountedId = 0;
         intervalStartNanos = nowNanos;
     }
 

@@ -1,6 +1,7 @@
 package io.sagaledger.replica.admission;
 
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.WorkClass;
 
 /** Decides when a replica forwards each client write: at once while its {@link WriteWindow} has room, and else from a {@link FairQueue}. */
 final class WriteAdmission {
@@ -78,8 +79,8 @@ final class WriteAdmission {
     }
 
     /** Counts a write of any origin that the replica has applied. */
-    void countAppliedWrite(int participantId) {
-        dominance.countAppliedWrite(participantId);
+    void countAppliedWrite(int participantId, WorkClass workClass) {
+        dominance.countAppliedWrite(participantId, workClass);
         queue.countRequest();
     }
 

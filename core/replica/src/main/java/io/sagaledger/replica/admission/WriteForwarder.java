@@ -389,8 +389,8 @@ public final class WriteForwarder {
     }
 
     /** Counts a write of any origin that the replica has applied. */
-    public void countAppliedWrite(int participantId) {
-        admission.countAppliedWrite(participantId);
+    public void countAppliedWrite(int participantId, WorkClass workClass) {
+        admission.countAppliedWrite(participantId, workClass);
     }
 
     /** Returns how much queues add to a commit. */

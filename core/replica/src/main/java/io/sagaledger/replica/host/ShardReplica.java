@@ -563,7 +563,7 @@ final class ShardReplica implements ReplicaView {
             ownership.onWriteApplied(write);
             // The cluster's own writes, such as verdicts, belong to the work of a participant.
             if (!principal.isOperator()) {
-                writes.countAppliedWrite(principal.participantId());
+                writes.countAppliedWrite(principal.participantId(), write.getWorkClass());
             }
             if (result != null) {
                 writes.onWriteApplied(requestId, result);

@@ -177,7 +177,7 @@ final class ClusterModel {
                 for (int otherSite = 0; otherSite < NodeIds.SITE_COUNT; otherSite++) {
                     replicas.get(otherSite * shardCount + shard)
                             .admission
-                            .countAppliedWrite(write.client.principal.participantId());
+                            .countAppliedWrite(write.client.principal.participantId(), write.client.workClass);
                 }
             }
             if (step % STEPS_PER_TICK == 1) {
