@@ -3,6 +3,7 @@ package io.sagaledger.bench.check;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
 import io.sagaledger.bench.client.Result;
+import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.cluster.MajorityOutages;
 import io.sagaledger.bench.metrics.ViolationLog;
 import java.time.Duration;
@@ -30,6 +31,14 @@ public record DeadlineChecker(Duration limit, MajorityOutages outages, Violation
         } else {
             checkInterval("P2", "its accept", parseMillis(result.acceptStepTime), endMillis, result);
         }
+    }
+
+    /** Returns whether a lookup shows a saga that is in a step, and still has time to end it. */
+    boolean mayStillFinish(Result result, long nowMillis) {
+        return result.status == Result.OK
+                && (result.state == SagaState.APPROVING || result.state == SagaState.CREDITING)
+                && !result.firstStepTime.isEmpty()
+                && nowMillis - parseMillis(result.firstStepTime) <= limit.toMillis();
     }
 
     /** Returns false, after reporting a violation, if the saga exceeded the limit between the two wall times. */

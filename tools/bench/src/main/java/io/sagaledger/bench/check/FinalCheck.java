@@ -1,5 +1,8 @@
 package io.sagaledger.bench.check;
 
+import io.sagaledger.bench.load.BulkJob;
+import java.util.function.Consumer;
+import io.sagaledger.bench.client.ApiRequest;
 import io.sagaledger.bench.client.ApiRequest.GetAccount;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
 import io.sagaledger.bench.client.ApiRequest.GetTransferById;
@@ -64,7 +67,9 @@ public final class FinalCheck {
             boolean retained = !keyMayExpire || transferId != null;
             if ((retained && isSampled()) || !checker.applyRecordedSaga(expected)) {
                 keyCount.increment();
-                job.submitRequest(
+                lookUpSaga(
+                        job,
+                        expected,
                         transferId != null
                                 ? new GetTransferById(transferId)
                                 : new GetTransfer(
@@ -80,6 +85,18 @@ public final class FinalCheck {
                         });
             }
             return true;
+        });
+    }
+
+    /** A request without an answer can have started its saga just before the lookup, which is then repeated. */
+    private void lookUpSaga(BulkJob job, ExpectedSaga expected, ApiRequest lookup, Consumer<Result> resultConsumer) {
+        job.submitRequest(lookup, result -> {
+            if (expected.outcome().observation() == Observation.UNKNOWN
+                    && deadlines.mayStillFinish(result, System.currentTimeMillis())) {
+                lookUpSaga(job, expected, lookup, resultConsumer);
+            } else {
+                resultConsumer.accept(result);
+            }
         });
     }
 

@@ -17,6 +17,17 @@ class DeadlineCheckerTest {
     private final ViolationLog violationLog = new ViolationLog();
     private final DeadlineChecker checker = new DeadlineChecker(DeadlineChecker.PROMISED_LIMIT, outages, violationLog);
 
+    @ParameterizedTest
+    @CsvSource({"APPROVING, 30, true", "CREDITING, 30, true", "APPROVING, 31, false", "COMPLETED, 1, false", "HELD, 1, false"})
+    void awaitsOnlyASagaThatIsInAStepWithinTheLimit(SagaState state, int ageSeconds, boolean expected) {
+        var result = new Result();
+        result.status = Result.OK;
+        result.state = state;
+        result.firstStepTime = Instant.EPOCH.toString();
+
+        assertThat(checker.mayStillFinish(result, 1000L * ageSeconds)).isEqualTo(expected);
+    }
+
     /** The majority is down from second 100 to second 200. A hold's timeout is 10 s. */
     @ParameterizedTest
     @CsvSource({
