@@ -48,8 +48,11 @@ final class DominanceDetector {
         // The votes that remain are a lower bound of a new candidate's writes.
         boolean sameCandidate = candidateId == countedId;
         int count = sameCandidate ? intervalCountOfCountedId : voteCount;
-        // A payment and a decision count once, because a bank with an endpoint submits no verdicts and one that pulls does.
-        int pairCount = sameCandidate ? Math.min(intervalDecisionCountOfCountedId, count - intervalDecisionCountOfCountedId) : 0;
+        // A payment and a decision count once, because a bank with an endpoint submits no verdicts and one that pulls
+        // does.
+        int pairCount = sameCandidate
+                ? Math.min(intervalDecisionCountOfCountedId, count - intervalDecisionCountOfCountedId)
+                : 0;
         ownCount = (sameCandidate ? COUNT_DECAY * ownCount : 0) + count - pairCount;
         otherCount = (sameCandidate ? COUNT_DECAY * otherCount : 0) + intervalCount - count;
         dominantId = ownCount > SurgeDetector.MIN_EXCESS_FACTOR * otherCount

@@ -29,7 +29,8 @@ class BulkReadQueueTest {
         BulkReadQueue queue = new BulkReadQueue();
         List<String> started = new ArrayList<>();
 
-        List.of("a", "b", "c").forEach(name -> queue.addRead(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2, () -> started.add(name)));
+        List.of("a", "b", "c")
+                .forEach(name -> queue.addRead(1, BulkReadQueue.MAX_RUNNING_RECORD_COUNT / 2, () -> started.add(name)));
         queue.addRead(1, PAGE_SIZE, () -> started.add("page"));
         queue.addRead(1, 1, () -> started.add("d"));
         assertThat(started).containsExactly("a", "b");

@@ -69,7 +69,8 @@ final class JsonLogger extends LegacyAbstractLogger {
 
     @Override
     public boolean isInfoEnabled() {
-        return true;
+        // Netty logs a line for each frame of a stream that was reset.
+        return !name.startsWith("io.netty.");
     }
 
     @Override

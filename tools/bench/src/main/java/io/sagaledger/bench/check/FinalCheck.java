@@ -1,19 +1,19 @@
 package io.sagaledger.bench.check;
 
-import io.sagaledger.bench.load.BulkJob;
-import java.util.function.Consumer;
 import io.sagaledger.bench.client.ApiRequest;
 import io.sagaledger.bench.client.ApiRequest.GetAccount;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
 import io.sagaledger.bench.client.ApiRequest.GetTransferById;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.cluster.OperatorApi;
+import io.sagaledger.bench.load.BulkJob;
 import io.sagaledger.bench.load.WorkerPool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads back the keys, the touched accounts and the audit after the load, and passes them to a {@link LedgerChecker}. */

@@ -18,7 +18,13 @@ class DeadlineCheckerTest {
     private final DeadlineChecker checker = new DeadlineChecker(DeadlineChecker.PROMISED_LIMIT, outages, violationLog);
 
     @ParameterizedTest
-    @CsvSource({"APPROVING, 30, true", "CREDITING, 30, true", "APPROVING, 31, false", "COMPLETED, 1, false", "HELD, 1, false"})
+    @CsvSource({
+        "APPROVING, 30, true",
+        "CREDITING, 30, true",
+        "APPROVING, 31, false",
+        "COMPLETED, 1, false",
+        "HELD, 1, false"
+    })
     void awaitsOnlyASagaThatIsInAStepWithinTheLimit(SagaState state, int ageSeconds, boolean expected) {
         var result = new Result();
         result.status = Result.OK;
