@@ -48,7 +48,9 @@ starved real processes were not repeated, so the [guarantees](../docs/guarantees
 | 7000327 on `1a2cae8b` | With a print in `endApprovingSagas`, the saga was `crediting` when the freeze was applied. The reopening has the account's next version, and the credit approval follows it. | A false alarm of `AccountRuleChecker` |
 | 1176 on `224e44c6` | `ForcedRecoveryPhase` corrects the two clocks that are 78 h ahead, and in the same instant moves another by up to an hour. Log time is 53 minutes ahead 50 ms later. `ClusterClock` keeps a site's sample for 10 s, and that lead needs two higher samples. | The simulator shows a node three wrong clocks, which no design tolerates. The guarantees now state the 10 s. |
 
-Neither the checker nor the fault was changed.
+After wrong clocks at two sites, `ForcedRecoveryPhase` now moves a clock of one of those sites. With only that change, seed 1176 passes on `224e44c6`.
+
+The checker is unchanged. No response of seed 7000327 showed the saga `crediting` before the freeze, and without that evidence the history equals that of a saga which survived the freeze.
 
 ## From `331a92cb` to `7c4bec05`
 

@@ -36,6 +36,10 @@ public final class NodeClock implements ConsensusClock {
         return scheduler.getWallMillis() + skewMillis + jumpMillis;
     }
 
+    public boolean hasJumped() {
+        return jumpMillis != 0;
+    }
+
     /** Sets how far the wall clock is ahead of its normal time. */
     public void setJumpMillis(long jumpMillis) {
         this.jumpMillis = jumpMillis;

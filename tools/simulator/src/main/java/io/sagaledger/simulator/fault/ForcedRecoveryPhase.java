@@ -113,11 +113,9 @@ public final class ForcedRecoveryPhase {
 
     private void scheduleFaults(List<SimulatedNode> present, List<SimulatedNode> absent) {
         if (random.nextBoolean()) {
-            // Earlier faults may have left two clocks wrong, and a third would move log time.
+            SimulatedNode target = chooseNodeForClockJump(present);
             cluster.getNodes().forEach(node -> node.getClock().setJumpMillis(0));
-            Randoms.chooseElement(random, present)
-                    .getClock()
-                    .setJumpMillis(random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS));
+            target.getClock().setJumpMillis(random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS));
         }
         for (SimulatedNode node : Randoms.chooseElements(random, present, random.nextInt(3))) {
             boolean losesPower = random.nextBoolean();
@@ -134,6 +132,21 @@ public final class ForcedRecoveryPhase {
             scheduleFault(() -> cluster.healNodes(
                     Stream.concat(present.stream(), Stream.of(node)).toList()));
         }
+    }
+
+    /** A corrected clock's last sample counts for 10 s more. After wrong clocks at two sites, one at a third would therefore move log time. */
+    private SimulatedNode chooseNodeForClockJump(List<SimulatedNode> present) {
+        SimulatedNode chosen = Randoms.chooseElement(random, present);
+        List<SimulatedNode> wrongNodes = cluster.getNodes().stream()
+                .filter(node -> node.getClock().hasJumped())
+                .toList();
+        long wrongSiteCount = wrongNodes.stream()
+                .map(node -> NodeIds.getSite(node.getId()))
+                .distinct()
+                .count();
+        return wrongSiteCount < 2 || wrongNodes.contains(chosen)
+                ? chosen
+                : wrongNodes.stream().filter(present::contains).findFirst().orElse(wrongNodes.getFirst());
     }
 
     private void scheduleFault(Runnable fault) {
