@@ -79,5 +79,10 @@ Two races were found by reading. `AliasApiTest` asserted on an empty list if its
 
 ## Ports of other programs
 
-Five tests chose a port for SeaweedFS, Prometheus or a proxy by binding port 0 and closing the socket. Until the program had started, the kernel could give that port to any concurrent test. No failure is known to have
+Six tests chose a port for SeaweedFS, Prometheus, a proxy or an endpoint by binding port 0 and closing the socket. Until the program had started, the kernel could give that port to any concurrent test. No failure is known to have
 this cause. The tests now leave the port in `TIME_WAIT`. With a range of 200 ports, 92 of 5,000 later binds got a closed port again, and none got one in `TIME_WAIT`.
+
+## A duplicate heartbeat
+
+`PeerTransportTest.deliversUnqueuedLanesWithAndWithoutDatagrams` got its first frame twice, in a run on two cores. Without datagrams, a heartbeat goes on two connections while its own is being dialed,
+and the lane permits duplicates. The test now skips that one duplicate.

@@ -3,7 +3,6 @@ package io.sagaledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +40,7 @@ class TutorialTest {
                 .toList();
         var script = new StringBuilder("""
                 set -eu
+                trap 'exit 1' TERM
                 trap '[ $? = 0 ] || { echo "Failed: $BASH_COMMAND" >&2; set +e; kill $(jobs -p); bin/sagaledger dev down --directory cluster; }' EXIT
                 """);
         for (int index = 0; index < blocks.size(); index++) {
@@ -64,16 +64,14 @@ class TutorialTest {
 
     /** Changes only the directory and the port, which a reader on this host may be using. */
     private String replaceSharedResources(String tutorial) throws IOException {
-        try (var south = new ServerSocket(0)) {
-            Map<String, String> replacements = Map.of(
-                    "/tmp/tutorial",
-                    directory.resolve("cluster").toString(),
-                    "7301",
-                    String.valueOf(south.getLocalPort()));
-            return Pattern.compile(String.join("|", replacements.keySet()))
-                    .matcher(tutorial)
-                    .replaceAll(match -> Matcher.quoteReplacement(replacements.get(match.group())));
-        }
+        Map<String, String> replacements = Map.of(
+                "/tmp/tutorial",
+                directory.resolve("cluster").toString(),
+                "7301",
+                String.valueOf(LoopbackPorts.reservePort()));
+        return Pattern.compile(String.join("|", replacements.keySet()))
+                .matcher(tutorial)
+                .replaceAll(match -> Matcher.quoteReplacement(replacements.get(match.group())));
     }
 
     /** The repository's launcher would start a second build. */
@@ -100,7 +98,10 @@ class TutorialTest {
                     .as("%s", Files.readString(log))
                     .isTrue();
         } finally {
+            // The shell runs its traps only after its current command has ended.
+            List<ProcessHandle> children = shell.children().toList();
             shell.destroy();
+            children.forEach(ProcessHandle::destroy);
             shell.waitFor();
         }
     }

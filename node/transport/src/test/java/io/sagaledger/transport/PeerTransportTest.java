@@ -31,6 +31,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -273,6 +274,10 @@ class PeerTransportTest {
             dialer.sendFrame(ACCEPTOR, lane, 0, payload);
 
             Delivery delivery = deliveries.take();
+            if (payload != PAYLOAD && !dialerHasUdpSocket && Arrays.equals(delivery.payload(), PAYLOAD)) {
+                // The first frame is also sent on the interactive connection, because its own is still being dialed.
+                delivery = deliveries.take();
+            }
             assertThat(delivery.lane()).isEqualTo(lane);
             assertThat(delivery.payload()).isEqualTo(payload);
         }
