@@ -101,7 +101,7 @@ class IsoReturnProcessTest {
                 }
             }
             reports.forEach(CompletableFuture::join);
-            south.sendMessage(formatRejection());
+            south.sendMessage(formatRejection("S" + round));
         }
 
         assertThat(south.getBalanceChange()).isEqualTo(200);
@@ -152,7 +152,7 @@ class IsoReturnProcessTest {
         assertThat(listTexts(report, "ClrSysRef")).isEqualTo(rejectedIds);
         assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.HELD);
 
-        south.sendMessage(formatRejection().replace("<OrgnlTxId>", "<CxlStsId>S2</CxlStsId><OrgnlTxId>"));
+        south.sendMessage(formatRejection("S2"));
 
         assertThat(north.client.getTransfer(recallId).join().state()).isEqualTo(Transfer.State.COMPENSATED);
     }
@@ -194,6 +194,11 @@ class IsoReturnProcessTest {
                 <GrpHdr><MsgId>M2</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>%s</RtrId><OrgnlTxId>T1</OrgnlTxId><OrgnlClrSysRef>%s</OrgnlClrSysRef>
                 <RtrdIntrBkSttlmAmt Ccy="SEK">%s</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>
                 """.formatted(Instant.now(), returnId, paymentId, amount));
+    }
+
+    /** A rejection with another {@code statusId} is no repetition. */
+    private String formatRejection(String statusId) {
+        return formatRejection().replace("<OrgnlTxId>", "<CxlStsId>" + statusId + "</CxlStsId><OrgnlTxId>");
     }
 
     private String formatRejection() {
