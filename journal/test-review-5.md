@@ -65,3 +65,18 @@ Another model, which wrote none of these changes, read them. Nothing had to be r
 | `SagaledgerClientTest`, `NodeTest` | Their mocks ignore an empty batch and an earlier transfer's notice. No assertion changed. |
 | `SampleGenerator` | It omits `txId`, which only `SubmitVerdict` has, and a golden value of its own covers that. |
 | `bench`'s `InstantApprovals` | As strict: it counts the same three types of calls as before recalls. |
+
+## From `7c4bec05` to `4eb58365`
+
+The same model read the changes of the others. Its own are in [T5](bugs/T5-unstable-tests.md), and are not part of this review.
+
+| Test or check | Verdict |
+|---|---|
+| `IsoReturnProcessTest.paysEachReturnOnceWhileItsRepetitionsRaceARecall` | Weaker without a change of its text, and restored. Its rejection became a repetition, which left a recall open for the next round. Each round now has its own. |
+| `BulkReadQueueTest` | It follows the new limit of 512 records, so a page of 100 no longer runs alone. That is a change of the design, and the order is checked as before. |
+| `ReceivingBankTest` | The generator acknowledges within 50 ms, like the Java client, instead of at once. Figures of pulling banks from before `64d52185` have more acknowledgements. |
+| `EndpointQueueTest` | Stricter: inherited requests share a post only with equal deadlines. |
+| `IsoEndpointTest`, `IsoReturnProcessTest` | Two expected failures pass, with more assertions. The first now builds the replay guard itself, and `ReplayGuardTest` covers the engine's. |
+| `bench`'s `FinalCheck` | It repeats the lookup of an unanswered request's saga that is still within its 30 s, and then checks it as before. |
+| `bench`'s `WindowCloser` | Empty windows no longer use up its sample. |
+| `SettlementObservers`, `TestCluster`, `ClusterModel`, the golden bytes | They follow new fields and parameters. No released bytes changed. The simulator does not draw the new export of a closed window, which `WindowFixture` checks. |
