@@ -10,7 +10,6 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.alias.ResolveAlias;
-import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import java.util.ArrayList;
@@ -25,7 +24,6 @@ final class Prefetcher {
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
 
-    private final List<RecordNoticeDelivered> deliveries = new ArrayList<>();
     private final IntArrayList sagaSlots = new IntArrayList();
     private final List<AliasHash> aliases = new ArrayList<>();
     /** Keeps the compiler from eliminating the reads. */
@@ -42,7 +40,6 @@ final class Prefetcher {
 
         sagaSlots.clear();
         aliases.clear();
-        deliveries.clear();
         for (MachineRequest request : requests) {
             collectRequest(request);
         }
@@ -61,8 +58,6 @@ final class Prefetcher {
         }
         if (request instanceof ResolveAlias resolution) {
             aliases.add(resolution.alias());
-        } else if (request instanceof RecordNoticeDelivered delivery) {
-            deliveries.add(delivery);
         }
     }
 
@@ -86,7 +81,6 @@ final class Prefetcher {
         return sum
                 + state.sagas.prefetchSagas(sagaSlots, accountIds)
                 + state.ledger.prefetchAccounts(accountIds)
-                + (deliveries.isEmpty() ? 0 : state.notices.prefetchNotices(deliveries))
                 + (aliases.isEmpty() ? 0 : state.aliases.prefetchAliases(aliases));
     }
 }

@@ -1,7 +1,5 @@
 package io.sagaledger.engine.table;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.MalformedDataException;
@@ -24,7 +22,6 @@ import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
-import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -224,23 +221,6 @@ public final class OutcomeNotices {
 
     public boolean containsNotice(ApprovalRole role, long number) {
         return notices.findRow(toKey(role, number)) != null;
-    }
-
-    /** Prefetches the notices that {@code deliveries} will remove, with their details. See {@link RowMap#prefetchRows}. */
-    public long prefetchNotices(List<RecordNoticeDelivered> deliveries) {
-        var keys = new LongArrayList(deliveries.size());
-        for (RecordNoticeDelivered delivery : deliveries) {
-            keys.add(toKey(delivery.role(), delivery.sequence()));
-        }
-        long sum = notices.prefetchRows(keys);
-        var handles = new IntArrayList(keys.size());
-        for (int index = 0; index < keys.size(); index++) {
-            Row row = notices.findRow(keys.get(index));
-            if (row != null && getDetailsHandle(row) != SlotTable.NO_SLOT) {
-                handles.add(getDetailsHandle(row));
-            }
-        }
-        return sum + details.prefetchBlobs(handles);
     }
 
     public void removeNotice(ApprovalRole role, long number) {
