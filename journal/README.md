@@ -172,6 +172,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Dividing `scheme` among generators](scheme-generators.md)
 - [What limits `scheme`](scheme-throughput.md)
 - [Late events and slow payments in `scheme`](scheme-streams-and-faults.md)
+- [Repeated posts, replays and small costs in `scheme`](scheme-repeats-and-costs.md)
 - [The 30 s limit in `bench`](bench-deadlines.md)
 - [The test suite: its running time, and tests that failed only on a slow host](test-suite.md)
 - [Assumptions about the platform](assumptions.md)

@@ -53,6 +53,17 @@ class ResultResolverTest {
     }
 
     @Test
+    void startsAReplayWhileTheOtherBulkReadsOfItsParticipantWait() {
+        results.resolveReadResult(1, new ApplyResult.BulkRead(1, awaitValue(1)), replies::add);
+        results.resolveReadResult(
+                1, new ApplyResult.BulkRead(1, new ApplyResult.Ready(new TestResponse(2))), replies::add);
+        results.resolveReadResult(
+                1, ApplyResult.BulkRead.createReplay(1, new ApplyResult.Ready(new TestResponse(3))), replies::add);
+
+        assertThat(replies).containsExactly(new Reply.Executed(new TestResponse(3)));
+    }
+
+    @Test
     void buildsNoResponseWithoutWaiter() {
         results.resolveReadResult(1, awaitValue(0), replies::add);
 
