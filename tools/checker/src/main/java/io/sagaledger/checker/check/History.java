@@ -1,5 +1,6 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.AliasUse;
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Call;
@@ -47,6 +48,7 @@ final class History {
     final List<CreditRace> creditRaces;
     final List<ApprovalCall> approvalCalls;
     final List<StreamDelivery> streamDeliveries;
+    final List<BankPresence> bankPresences;
     final List<FaultInterval> faults;
     final List<SiteFault> siteFaults;
     final List<RunFailure> failures;
@@ -75,6 +77,7 @@ final class History {
         calls = fillInHiddenKeys(recordedCalls);
         creditRaces = selectEvents(events, CreditRace.class).toList();
         streamDeliveries = selectEvents(events, StreamDelivery.class).toList();
+        bankPresences = selectEvents(events, BankPresence.class).toList();
         approvalCalls = selectEvents(events, ApprovalCall.class).toList();
         faults = selectEvents(events, FaultInterval.class)
                 .sorted(Comparator.comparingLong(FaultInterval::startMicros))

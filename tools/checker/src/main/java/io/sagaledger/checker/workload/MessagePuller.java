@@ -1,5 +1,8 @@
 package io.sagaledger.checker.workload;
 
+import io.sagaledger.checker.history.Micros;
+import io.sagaledger.checker.history.BankPresence;
+import io.sagaledger.devcluster.ClusterFile;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.checker.history.Caller;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the approving bank's messages from one stream per site, and records violations of the protocol. It acknowledges late and at any
- * node, and sometimes disconnects without recording the line that it has read, which the cluster must then send again.
+ * node, and sometimes disconnects without recording the line that it has read, which the cluster must then send again. It also records
+ * each {@link BankPresence}, whichever delivery the bank has.
  */
 final class MessagePuller implements AutoCloseable {
     private static final int LINES_PER_DISCONNECT = 100;
@@ -41,7 +45,10 @@ final class MessagePuller implements AutoCloseable {
     private final BiConsumer<JsonNode, String> listener;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicLong messageCount = new AtomicLong();
+    private final AtomicLong presenceCount = new AtomicLong();
     private volatile boolean closed;
+
+    private record OpenStream(ClusterFile.Node node, String id, AtomicLong recordedSequence, PresenceTracker presence) {}
 
     /** {@code listener} gets each message with the site of its stream. */
     MessagePuller(HttpApi api, HistoryFile history, Random random, BiConsumer<JsonNode, String> listener) {
@@ -57,6 +64,17 @@ final class MessagePuller implements AutoCloseable {
 
     long getMessageCount() {
         return messageCount.get();
+    }
+
+    long getPresenceCount() {
+        return presenceCount.get();
+    }
+
+    private void recordPresence(@Nullable BankPresence presence) {
+        if (presence != null && !closed) {
+            history.appendEvent(presence);
+            presenceCount.incrementAndGet();
+        }
     }
 
     private void followSite(String site) {
@@ -77,28 +95,36 @@ final class MessagePuller implements AutoCloseable {
     }
 
     private void readStream(String site) throws IOException, InterruptedException {
+        ClusterFile.Node node = api.chooseNode(random, site);
+        long startMicros = Micros.readClock();
         HttpResponse<InputStream> response = api.sendRequest(
-                api.createRequest(api.chooseNode(random, site), Caller.APPROVING_BANK, "GET", "/v1/messages", ""),
+                api.createRequest(node, Caller.APPROVING_BANK, "GET", "/v1/messages", "").header("Sagaledger-Keep-Alive", "?1"),
                 HttpApi.REQUEST_TIMEOUT,
                 HttpResponse.BodyHandlers.ofInputStream());
         try (var lines = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
-            JsonNode head = readLine(lines);
+            JsonNode head = readLine(lines, () -> {});
             if (head != null && response.statusCode() != 200) {
                 checkProblem(site, head);
+                if (head.path("code").asText().equals("invalid_state")) {
+                    // The bank's delivery is push, and this process also serves its endpoint.
+                    recordPresence(new BankPresence(site, startMicros, Micros.readClock()));
+                }
             } else if (head == null || !head.path("site").asText().equals(site)) {
                 recordViolation(site, "its first line is " + head);
             } else {
-                readMessages(site, head.path("stream").asText(), lines);
+                readMessages(new OpenStream(node, head.path("stream").asText(), new AtomicLong(), new PresenceTracker(site, Micros.readClock())), lines);
             }
         }
     }
 
-    private void readMessages(String site, String streamId, BufferedReader lines) throws IOException {
-        var recordedSequence = new AtomicLong();
-        Future<?> acknowledger = threads.submit(() -> sendAcknowledgements(site, streamId, recordedSequence));
+    private void readMessages(OpenStream stream, BufferedReader lines) throws IOException {
+        String site = stream.node().site();
+        AtomicLong recordedSequence = stream.recordedSequence();
+        Runnable onRead = () -> recordPresence(stream.presence().recordRead(Micros.readClock()));
+        Future<?> acknowledger = threads.submit(() -> sendAcknowledgements(stream));
         try {
-            JsonNode line = readLine(lines);
-            for (; line != null && !line.has("error"); line = readLine(lines)) {
+            JsonNode line = readLine(lines, onRead);
+            for (; line != null && !line.has("error"); line = readLine(lines, onRead)) {
                 if (line.path("sequence").asLong() != recordedSequence.get() + 1) {
                     recordViolation(site, "sequence=%d is followed by %s".formatted(recordedSequence.get(), line));
                     return;
@@ -120,12 +146,16 @@ final class MessagePuller implements AutoCloseable {
         }
     }
 
-    private void sendAcknowledgements(String site, String streamId, AtomicLong recordedSequence) {
+    private void sendAcknowledgements(OpenStream stream) {
         try {
             while (!closed) {
                 Thread.sleep(random.nextInt(MAX_ACKNOWLEDGEMENT_DELAY_MILLIS));
-                if (recordedSequence.get() > 0) {
-                    sendAcknowledgement(site, streamId, recordedSequence.get());
+                long startMicros = Micros.readClock();
+                long sequence = stream.recordedSequence().get();
+                ClusterFile.Node node = random.nextBoolean() ? api.chooseNode(random) : stream.node();
+                // Another node answers before the stream's node has the acknowledgement.
+                if (sequence == 0 || (tryAcknowledge(node, stream, sequence) && node.equals(stream.node()))) {
+                    stream.presence().recordAcknowledgement(startMicros, Micros.readClock());
                 }
             }
         } catch (InterruptedException _) {
@@ -133,16 +163,16 @@ final class MessagePuller implements AutoCloseable {
         }
     }
 
-    private void sendAcknowledgement(String site, String streamId, long sequence) throws InterruptedException {
+    private boolean tryAcknowledge(ClusterFile.Node node, OpenStream stream, long sequence) throws InterruptedException {
         String body = Json.MAPPER
                 .createObjectNode()
-                .put("stream", streamId)
+                .put("stream", stream.id())
                 .put("sequence", sequence)
                 .toString();
         try {
             HttpResponse<String> response = api.sendRequest(
                     api.createRequest(
-                            random.nextBoolean() ? api.chooseNode(random) : api.chooseNode(random, site),
+                            node,
                             Caller.APPROVING_BANK,
                             "POST",
                             "/v1/messages/acknowledgements",
@@ -150,20 +180,24 @@ final class MessagePuller implements AutoCloseable {
                     ACKNOWLEDGEMENT_TIMEOUT);
             // A node that is being rebuilt may be unable to verify the token.
             if (response.statusCode() != 200 && response.statusCode() != 503) {
-                recordViolation(site, "an acknowledgement got " + response.body());
+                recordViolation(stream.node().site(), "an acknowledgement got " + response.body());
             }
+            return response.statusCode() == 200;
         } catch (IOException _) {
             // The next acknowledgement covers this one.
+            return false;
         }
     }
 
-    /** Returns null at the regular end of the response. */
-    private static @Nullable JsonNode readLine(BufferedReader lines) throws IOException {
-        String line = lines.readLine();
-        while (line != null && line.isEmpty()) {
-            line = lines.readLine();
+    /** Returns null at the regular end of the response. Runs {@code onRead} for each line, also a blank one. */
+    private static @Nullable JsonNode readLine(BufferedReader lines, Runnable onRead) throws IOException {
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            onRead.run();
+            if (!line.isEmpty()) {
+                return Json.MAPPER.readTree(line);
+            }
         }
-        return line == null ? null : Json.MAPPER.readTree(line);
+        return null;
     }
 
     private void checkProblem(String site, JsonNode problem) {

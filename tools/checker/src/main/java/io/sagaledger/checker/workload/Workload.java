@@ -56,8 +56,8 @@ public final class Workload {
             provisioner.createParticipants(endpoint);
             if (options.delivery() != WorkloadOptions.Delivery.PUSH) {
                 provisioner.setDelivery(true);
-                puller.startStreams();
             }
+            puller.startStreams();
             var windows = new WindowCloser(provisioner, history, new Random(options.seed()));
             Setup setup = provisioner.createAccounts(options.seed(), options.outageAllowanceSeconds());
             history.appendEvent(setup);
@@ -87,6 +87,9 @@ public final class Workload {
             }
             if (options.delivery() != WorkloadOptions.Delivery.PUSH && puller.getMessageCount() == 0) {
                 history.appendEvent(new RunFailure("the approving bank pulled no message"));
+            }
+            if (puller.getPresenceCount() == 0) {
+                history.appendEvent(new RunFailure("no presence of the approving bank was recorded"));
             }
             waitUntilNothingIsHeld(setup);
             endpoint.awaitOutcomeNotices();

@@ -1,5 +1,6 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.BankPresence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -294,6 +295,32 @@ class HistoryCheckerTest {
     })
     void acceptsAnOfflineDeclineOnlyAfterAFaultAndNoNewRequest(
             String reasonCode, boolean hasFault, long declineSecond, long callSecond, boolean expectsViolation) {
+        forgePayeeDecline(reasonCode, declineSecond);
+        if (hasFault) {
+            history.addFault(1, 5, true);
+        }
+        history.events.add(
+                new ApprovalCall(callSecond * Micros.PER_SECOND, "approve", "t1", 2, "s3", true, "approved"));
+
+        assertThat(history.formatViolations().contains("P7: the payee_approve step matches no verdict"))
+                .isEqualTo(expectsViolation);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 13, true", "2, 13, false", "5, 11, false", "5, 15, false"})
+    void detectsAnOfflineDeclineOfABankThatWasPresentAtAMajorityOfSites(int siteCount, long presenceSecond, boolean expectsViolation) {
+        forgePayeeDecline("AB08", 16);
+        history.addFault(1, 20, true);
+        for (int site = 1; site <= siteCount; site++) {
+            long timeMicros = presenceSecond * Micros.PER_SECOND;
+            history.events.add(new BankPresence("s" + site, timeMicros, timeMicros + 1));
+        }
+
+        assertThat(history.formatViolations().contains("P7: the payee_approve step matches no verdict"))
+                .isEqualTo(expectsViolation);
+    }
+
+    private void forgePayeeDecline(String reasonCode, long declineSecond) {
         // The transfer starts at second 10, which is the earliest time at which its request can be sent.
         Transfer base = ForgedHistory.createTransfer("t1", "compensated", declineSecond, "hold", "payee_approve");
         history = new ForgedHistory(new Transfer(
@@ -316,14 +343,6 @@ class HistoryCheckerTest {
                 false,
                 reasonCode,
                 null));
-        if (hasFault) {
-            history.addFault(1, 5, true);
-        }
-        history.events.add(
-                new ApprovalCall(callSecond * Micros.PER_SECOND, "approve", "t1", 2, "s3", true, "approved"));
-
-        assertThat(history.formatViolations().contains("P7: the payee_approve step matches no verdict"))
-                .isEqualTo(expectsViolation);
     }
 
     @Test
