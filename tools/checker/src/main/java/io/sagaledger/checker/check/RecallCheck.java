@@ -43,6 +43,7 @@ final class RecallCheck implements Check {
                 !round.answered() || round.views().stream().allMatch(view -> outcomesById.containsKey(view.id())),
                 "a recall has outlived its decision or deadline",
                 round);
+        checkReturnStatuses(round, outcomesById, violations);
         long previousEndMillis = 0;
         for (RecallRound.View recall : outcomesById.values().stream()
                 .filter(view -> view.kind().equals("recall"))
@@ -57,6 +58,26 @@ final class RecallCheck implements Check {
                     "a recall has returned an amount that nobody accepted",
                     round);
             previousEndMillis = recall.endMillis();
+        }
+    }
+
+    private static void checkReturnStatuses(RecallRound round, Map<String, RecallRound.View> outcomesById, Violations violations) {
+        for (RecallRound.ReturnStatus status : round.returnStatuses()) {
+            RecallRound.View outcome = outcomesById.get(status.transferId());
+            violations.requireThat(
+                    outcome == null ? !status.completed() || !round.answered() : outcome.capturedAmount() == (status.completed() ? status.amount() : 0),
+                    "the status of a pacs.004 contradicts what it has returned",
+                    status,
+                    round);
+            for (RecallRound.ReturnStatus other : round.returnStatuses()) {
+                if (status.completed()) {
+                    violations.requireThat(
+                            status.returnId().equals(other.returnId()) == (other.completed() && status.transferId().equals(other.transferId())),
+                            "the completed pacs.004 messages and their transfers do not match one to one",
+                            status,
+                            other);
+                }
+            }
         }
     }
 }

@@ -24,6 +24,9 @@ final class TransactionCheck implements Check {
             "account_not_found",
             TransactionUse.UNKNOWN);
 
+    /** A lookup can also see the state of a transfer in flight, which a pacs.002 calls pending. */
+    private static final Set<String> OPEN_OUTCOMES = Set.of("pending", "approving", "crediting", TransactionUse.UNKNOWN);
+
     @Override
     public String getName() {
         return "P16 One payment per transaction id";
@@ -65,6 +68,7 @@ final class TransactionCheck implements Check {
                 .distinct()
                 .count();
         violations.requireThat(holderCount <= 1, "several transfers of one id were paid, approved or found", uses);
+        checkStatuses(uses, violations);
         for (TransactionUse payment : selectUses(uses, Kind.PAYMENT)) {
             violations.requireThat(
                     PAYMENT_OUTCOMES.contains(payment.outcome()), "a payment has an outcome without a cause", payment);
@@ -77,6 +81,27 @@ final class TransactionCheck implements Check {
                             "a duplicate was approved or found",
                             lookup,
                             payment);
+                }
+            }
+        }
+    }
+
+    /** JSON and ISO 20022 report the same outcome of a transfer, and so do all copies of a pacs.008. */
+    private static void checkStatuses(List<TransactionUse> uses, Violations violations) {
+        List<TransactionUse> outcomes = uses.stream()
+                .filter(use -> !use.outcome().isEmpty() && use.kind() != Kind.BALANCE && !OPEN_OUTCOMES.contains(use.outcome()))
+                .toList();
+        for (TransactionUse use : outcomes) {
+            violations.requireThat(
+                    use.kind() == Kind.PAYMENT || use.outcome().equals(COMPLETED) || UNPAID_OUTCOMES.contains(use.outcome()),
+                    "a lookup has an outcome without a cause",
+                    use);
+            for (TransactionUse other : outcomes) {
+                boolean isSameTransfer = use.transferId().equals(other.transferId());
+                if (isSameTransfer && !use.transferId().isEmpty()) {
+                    violations.requireThat(use.outcome().equals(other.outcome()), "a transfer has two outcomes", use, other);
+                } else if (use.messageId() != null && use.messageId().equals(other.messageId())) {
+                    violations.requireThat(isSameTransfer && use.outcome().equals(other.outcome()), "two copies of a message have different statuses", use, other);
                 }
             }
         }

@@ -1,5 +1,8 @@
 package io.sagaledger.checker.workload;
 
+import java.util.Set;
+import java.util.Map;
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.checker.history.HistoryFile;
@@ -14,11 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
-/** Pays between two accounts of its own, recalls each payment under two keys, and lets accepts, a reject, a refund and the deadline compete. */
+/** Pays between two accounts of its own, recalls each payment under two keys, and lets accepts, a reject, a refund and the deadline compete. For half of the recalls, pacs.004 messages replace the accepts. */
 final class RecallRacer {
-    /** ISO 4217 reserves this code for tests. */
-    private static final String CURRENCY = "XTS";
-
     private static final long AMOUNT = 1_000;
 
     /** The payee has it too, so that a lack of funds hides no second return. */
@@ -28,22 +28,28 @@ final class RecallRacer {
     private static final int MAX_TIMEOUT_MILLIS = 3_000;
     private static final int SPREAD_MILLIS = 100;
 
+    /** Earlier returns can leave too little of the payment, and a fault can expire a refund. */
+    private static final Set<String> RETURN_REJECTIONS = Set.of("refund_exceeds_captured", "invalid_state", "invalid_request", "expired");
+
     private final HistoryFile history;
     private final LineSender sender;
     private final Random random;
+    private final IsoBank bank;
     private long payer = new Random().nextLong(MIN_ACCOUNT_ID, MIN_ACCOUNT_ID + (1L << 49));
 
     /** What the requests of one round have shown. Thread-safe. */
     private static final class Round {
         final List<RecallRound.View> views = new CopyOnWriteArrayList<>();
         final List<Long> acceptedAmounts = new CopyOnWriteArrayList<>();
+        final List<RecallRound.ReturnStatus> returnStatuses = new CopyOnWriteArrayList<>();
         volatile boolean answered = true;
     }
 
-    RecallRacer(HttpApi api, HistoryFile history, Random random) {
+    RecallRacer(HttpApi api, HistoryFile history, Random random) throws IOException, InterruptedException {
         this.history = history;
         this.random = random;
         sender = new LineSender(api, random);
+        bank = IsoBank.createBank(api, random, "returning-" + payer, Map.of());
     }
 
     void runRounds(BooleanSupplier isStopped) throws InterruptedException {
@@ -60,7 +66,8 @@ final class RecallRacer {
     private boolean createAccount(long id) throws InterruptedException {
         return sender.sendLine(createLine("create_account")
                         .put("id", id)
-                        .put("currency", CURRENCY)
+                        .put("currency", IsoBank.CURRENCY)
+.put("participant", bank.name())
                         .put("opening_balance", OPENING_BALANCE))
                 .has("balance");
     }
@@ -90,6 +97,7 @@ final class RecallRacer {
                 AMOUNT,
                 round.views,
                 round.acceptedAmounts,
+                round.returnStatuses,
                 refunded.path("refunded_amount").asLong(),
                 returned.path("balance").asLong() - paid.path("balance").asLong(),
                 answered));
@@ -109,11 +117,17 @@ final class RecallRacer {
         }
         String id = recall.path("id").asText();
         List<ObjectNode> lines = new ArrayList<>();
+        List<TaskGroup.Task> isoReturns = new ArrayList<>();
+        boolean usesIso = random.nextBoolean();
         for (long amount : List.of(
                 recall.path("amount").asLong(),
                 1 + random.nextLong(recall.path("amount").asLong()))) {
-            round.acceptedAmounts.add(amount);
-            lines.add(createLine("accept_transfer").put("id", id).put("amount", amount));
+            if (usesIso) {
+                isoReturns.add(prepareReturn(paymentId, round));
+            } else {
+                round.acceptedAmounts.add(amount);
+                lines.add(createLine("accept_transfer").put("id", id).put("amount", amount));
+            }
         }
         lines.add(createKeyedLine("create_refund").put("id", paymentId).put("amount", 1 + random.nextLong(AMOUNT)));
         if (random.nextBoolean()) {
@@ -121,13 +135,46 @@ final class RecallRacer {
         }
         Thread.sleep(random.nextInt(4) == 0 ? Math.max(0, timeoutMillis - 3 * SPREAD_MILLIS) : 0);
         try (TaskGroup tasks = new TaskGroup(history)) {
-            lines.forEach(line -> tasks.startTask(() -> {
+            List<TaskGroup.Task> requests = new ArrayList<>(isoReturns);
+            requests.addAll(isoReturns);
+            lines.forEach(line -> requests.add(() -> sendLine(line, round)));
+            requests.forEach(request -> tasks.startTask(() -> {
                 Thread.sleep(random.nextInt(SPREAD_MILLIS));
-                sendLine(line, round);
+                request.run();
             }));
         }
         // This ends a recall whose accepts were refused, and shows the outcome of any other.
         sendLine(createLine("reject_transfer").put("id", id), round);
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            isoReturns.forEach(tasks::startTask);
+        }
+    }
+
+    /** Returns a task that sends one copy of a new pacs.004. Its amount is small, so that the payment's limit seldom hides a second return. */
+    private TaskGroup.Task prepareReturn(String paymentId, Round round) {
+        String returnId = Long.toHexString(random.nextLong());
+        long amount = 1 + random.nextLong(AMOUNT / 5);
+        String document = IsoBank.formatReturn(returnId, paymentId, amount);
+        return () -> {
+            IsoStatus status = bank.sendReturn(document);
+            boolean isCompleted = status.outcome().equals("completed");
+            if (status.equals(IsoStatus.UNKNOWN)) {
+                round.answered = false;
+                round.acceptedAmounts.add(amount);
+                return;
+            }
+            if (isCompleted) {
+                round.acceptedAmounts.add(amount);
+            } else if (!RETURN_REJECTIONS.contains(status.outcome())) {
+                history.appendEvent(new RunFailure("%s got %s".formatted(document, status)));
+            }
+            // A rejection without a transfer repeats the references of the message.
+            String transferId = status.transferId().equals(paymentId) ? "" : status.transferId();
+            round.returnStatuses.add(new RecallRound.ReturnStatus(returnId, amount, isCompleted, transferId));
+            if (!transferId.isEmpty()) {
+                sendLine(createLine("get_transfer").put("id", transferId), round);
+            }
+        };
     }
 
     private JsonNode sendLine(ObjectNode line, Round round) throws InterruptedException {

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** A bank that sends each transaction id from several accounts, to a bank that approves credits and to the operator's account. */
+/** A bank that sends each transaction id from several accounts, to a bank that approves credits and to the operator's account. Half of its payments and lookups are ISO 20022 messages. */
 final class TransactionRacer {
     private static final int PAYER_COUNT = 6;
     private static final int PAYMENTS_PER_ID = 3;
@@ -35,6 +35,7 @@ final class TransactionRacer {
 
     private static final int MAX_DEADLINE_MILLIS = 600;
     private static final int LOOKUP_DELAY_MILLIS = 300;
+    private static final int MAX_REPETITION_DELAY_MILLIS = 1_000;
 
     private final HistoryFile history;
     private final Random random;
@@ -44,8 +45,8 @@ final class TransactionRacer {
     private final long plainPayee = approvingPayee + 1;
     private final long missingAccount = plainPayee + 1;
     private final String name = "sending-" + firstAccount;
-    private final LineSender payerBank;
-    private final LineSender payeeBank;
+    private final IsoBank payerBank;
+    private final IsoBank payeeBank;
 
     TransactionRacer(HttpApi api, HistoryFile history, Random random, ApprovalEndpoint endpoint)
             throws IOException, InterruptedException {
@@ -53,14 +54,9 @@ final class TransactionRacer {
         this.random = random;
         operator = new Provisioner(api);
         String payeeName = "receiving-" + firstAccount;
-        payerBank = new LineSender(api, random, createParticipant(name, Map.of()));
-        payeeBank = new LineSender(
-                api,
-                random,
-                createParticipant(
-                        payeeName,
-                        Map.of("credit_approval_url", endpoint.addHandler("transactions", this::handlePost))));
-        String currency = operator.createCurrency();
+        payerBank = IsoBank.createBank(api, random, name, Map.of());
+        payeeBank = IsoBank.createBank(api, random, payeeName, Map.of("credit_approval_url", endpoint.addHandler("transactions", this::handlePost)));
+        String currency = IsoBank.CURRENCY;
         try (TaskGroup tasks = new TaskGroup(history)) {
             IntStream.range(0, PAYER_COUNT)
                     .forEach(index -> tasks.startTask(() -> createAccount(Map.of(
@@ -76,14 +72,6 @@ final class TransactionRacer {
                     () -> createAccount(Map.of("id", approvingPayee, "currency", currency, "participant", payeeName)));
             tasks.startTask(() -> createAccount(Map.of("id", plainPayee, "currency", currency)));
         }
-    }
-
-    private String createParticipant(String participant, Map<String, Object> fields)
-            throws IOException, InterruptedException {
-        operator.sendRequest("PUT", "/v1/participants/" + participant, fields);
-        return operator.sendRequest("POST", "/v1/participants/" + participant + "/tokens", Map.of())
-                .path("token")
-                .asText();
     }
 
     private void createAccount(Map<String, Object> fields) throws IOException, InterruptedException {
@@ -179,16 +167,44 @@ final class TransactionRacer {
     }
 
     private void sendPayment(String id, long payer, long deadlineMicros) throws InterruptedException {
+        if (random.nextBoolean()) {
+            sendIsoPayment(id, payer, deadlineMicros);
+            return;
+        }
         ObjectNode line = createLine("create_transfer", id)
                 .put("payer", payer)
                 .put("payee", selectPayee(id))
                 .put("amount", 1);
         if (deadlineMicros != TransactionUse.NO_DEADLINE) {
-            line.put(
-                    "deadline",
-                    Instant.EPOCH.plus(deadlineMicros, ChronoUnit.MICROS).toString());
+            line.put("deadline", formatTime(deadlineMicros));
         }
         sendLine(Kind.PAYMENT, payerBank, line, deadlineMicros);
+    }
+
+    /** Sends a pacs.008, and sometimes a copy of it, as a bank does whose timeout has passed. */
+    private void sendIsoPayment(String id, long payer, long deadlineMicros) {
+        String messageId = Long.toHexString(random.nextLong());
+        long payee = selectPayee(id);
+        String document = payerBank.formatPayment(messageId, id, payer, payee, payee == approvingPayee ? payeeBank.bic() : "");
+        String query = "?wait=terminal" + (deadlineMicros == TransactionUse.NO_DEADLINE ? "" : "&deadline=" + formatTime(deadlineMicros));
+        TaskGroup.Task attempt = () -> {
+            long startMicros = Micros.readClock();
+            IsoStatus status = payerBank.sendMessage(document, query);
+            history.appendEvent(new TransactionUse(Kind.PAYMENT, id, startMicros, Micros.readClock(), deadlineMicros, status.transferId(), status.outcome(), messageId));
+        };
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            tasks.startTask(attempt);
+            if (random.nextBoolean()) {
+                tasks.startTask(() -> {
+                    Thread.sleep(random.nextInt(MAX_REPETITION_DELAY_MILLIS));
+                    attempt.run();
+                });
+            }
+        }
+    }
+
+    private static String formatTime(long timeMicros) {
+        return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString();
     }
 
     private long selectPayee(String id) {
@@ -197,19 +213,27 @@ final class TransactionRacer {
 
     private void lookUpId(Kind kind, String id) throws InterruptedException {
         boolean isByPayee = kind == Kind.PAYEE_LOOKUP;
-        if (!isByPayee || selectPayee(id) == approvingPayee) {
+        if (isByPayee && selectPayee(id) != approvingPayee) {
+            return;
+        }
+        IsoBank bank = isByPayee ? payeeBank : payerBank;
+        if (random.nextBoolean()) {
+            long startMicros = Micros.readClock();
+            IsoStatus status = bank.sendMessage(IsoBank.formatStatusRequest(id, payerBank.bic()), "");
+            history.appendEvent(new TransactionUse(kind, id, startMicros, Micros.readClock(), TransactionUse.NO_DEADLINE, status.transferId(), status.outcome(), Long.toHexString(random.nextLong())));
+        } else {
             sendLine(
                     kind,
-                    isByPayee ? payeeBank : payerBank,
+                    bank,
                     createLine("get_transfer", id).put("participant", name),
                     TransactionUse.NO_DEADLINE);
         }
     }
 
-    private void sendLine(Kind kind, LineSender sender, ObjectNode line, long deadlineMicros)
+    private void sendLine(Kind kind, IsoBank bank, ObjectNode line, long deadlineMicros)
             throws InterruptedException {
         long startMicros = Micros.readClock();
-        JsonNode body = sender.sendLine(line);
+        JsonNode body = bank.createLineSender().sendLine(line);
         String outcome = body.path("code")
                 .asText(body.path("reason").asText(body.path("state").asText(TransactionUse.UNKNOWN)));
         history.appendEvent(new TransactionUse(

@@ -1,5 +1,6 @@
 package io.sagaledger.checker.workload;
 
+import java.util.ArrayList;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.CreditRace;
@@ -70,14 +71,15 @@ public final class Workload {
             var cappedBank = new CappedBank(api, history, new Random(random.nextLong()));
             var aliasRacer = new AliasRacer(api, history, new Random(random.nextLong()), provisioner);
             var transactionRacer = new TransactionRacer(api, history, new Random(random.nextLong()), endpoint);
+            List<RecallRacer> recallRacers = new ArrayList<>();
+            while (recallRacers.size() < RECALL_RACER_COUNT) {
+                recallRacers.add(new RecallRacer(api, history, new Random(random.nextLong())));
+            }
             readEventsToEnd(followers);
             try (TaskGroup tasks = new TaskGroup(history)) {
                 tasks.startTask(() -> windows.closeWindowsUntil(() -> stopped));
                 tasks.startTask(() -> aliasRacer.runRounds(() -> stopped));
-                for (int count = 0; count < RECALL_RACER_COUNT; count++) {
-                    var recallRacer = new RecallRacer(api, history, new Random(random.nextLong()));
-                    tasks.startTask(() -> recallRacer.runRounds(() -> stopped));
-                }
+                recallRacers.forEach(recallRacer -> tasks.startTask(() -> recallRacer.runRounds(() -> stopped)));
                 tasks.startTask(() -> transactionRacer.runRounds(() -> stopped));
                 tasks.startTask(() -> {
                     cappedBank.sendRequests(() -> stopped);

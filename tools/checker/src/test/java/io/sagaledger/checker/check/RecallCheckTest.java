@@ -1,5 +1,8 @@
 package io.sagaledger.checker.check;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sagaledger.checker.history.RecallRound.ReturnStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.checker.history.RecallRound;
@@ -39,10 +42,35 @@ class RecallCheckTest {
         assertThat(listViolations(0, HELD)).singleElement().asString().contains("outlived");
     }
 
+    @Test
+    void acceptsCopiesOfAReturnWithOneStatus() {
+        var accept = new ReturnStatus("R1", 60, true, "a");
+        assertThat(listViolations(100, List.of(accept, accept, new ReturnStatus("R2", 40, true, "r"), new ReturnStatus("R3", 1, false, "")), RETURNED, REFUND)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "R1, 40, true, r, one to one",
+        "R1, 60, false, '', one to one",
+        "R2, 60, true, a, one to one",
+        "R2, 40, false, r, contradicts",
+        "R2, 39, true, r, contradicts",
+        "R2, 40, true, '', contradicts"
+    })
+    void findsAWrongStatusOfAReturn(String returnId, long amount, boolean completed, String transferId, String expected) {
+        List<ReturnStatus> statuses = List.of(new ReturnStatus("R1", 60, true, "a"), new ReturnStatus(returnId, amount, completed, transferId));
+
+        assertThat(listViolations(100, statuses, RETURNED, REFUND)).isNotEmpty().allMatch(message -> message.contains(expected));
+    }
+
     private static List<String> listViolations(long returnedAmount, View... views) {
+        return listViolations(returnedAmount, List.of(), views);
+    }
+
+    private static List<String> listViolations(long returnedAmount, List<ReturnStatus> statuses, View... views) {
         var violations = new Violations();
         RecallCheck.checkRound(
-                new RecallRound("p", 100, List.of(views), List.of(60L), returnedAmount, returnedAmount, true),
+                new RecallRound("p", 100, List.of(views), List.of(60L), statuses, returnedAmount, returnedAmount, true),
                 violations);
         return violations.toResult("P17").messages();
     }

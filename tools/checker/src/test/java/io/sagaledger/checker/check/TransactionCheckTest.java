@@ -61,6 +61,21 @@ class TransactionCheckTest {
                 .isEqualTo(expectedViolationCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"first,completed,false", "'',unknown,false", "first,expired,true", "second,duplicate_transaction,true", "'',deadline_passed,true"})
+    void requiresOneStatusForAllCopiesOfAMessage(String transferId, String outcome, boolean expectsViolation) {
+        var original = new TransactionUse(Kind.PAYMENT, "id", 0, SECOND, NO_DEADLINE, "first", "completed", "M1");
+        var copy = new TransactionUse(Kind.PAYMENT, "id", 0, SECOND, NO_DEADLINE, transferId, outcome, "M1");
+
+        assertThat(countViolations(original, copy) > 0).isEqualTo(expectsViolation);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first,completed,false", "first,pending,false", "first,expired,true", "'',invalid_request,true"})
+    void requiresALookupToReportTheOutcomeOfItsPayment(String transferId, String outcome, boolean expectsViolation) {
+        assertThat(countViolations(ORIGINAL, createUse(Kind.PAYER_LOOKUP, 1, transferId, outcome)) > 0).isEqualTo(expectsViolation);
+    }
+
     private static TransactionUse createUse(Kind kind, long startSeconds, String transferId, String outcome) {
         return new TransactionUse(
                 kind, "id", startSeconds * SECOND, (startSeconds + 1) * SECOND, NO_DEADLINE, transferId, outcome);
