@@ -1,5 +1,9 @@
 package io.sagaledger.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -69,6 +73,21 @@ class PaymentReturnTest {
         second.awaitResult();
 
         fixture.assertReturnedAmount(RETURNED_AMOUNT);
+    }
+
+    /** A gateway restarts a call that ends with {@code overloaded}. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void rejectsNoReturnBecauseAnotherAmountAcceptsTheRecallDuringThePause(int requestCount) {
+        Response.Transfer recall = fixture.openRecall("recall");
+        TestRouteCall paused = startReturn(requestCount);
+
+        fixture.cluster.runSaga(new AcceptHold(recall.id(), 1));
+
+        assertThat(paused.awaitResult())
+                .isInstanceOfSatisfying(Response.Problem.class, problem -> assertThat(problem.code()).isEqualTo(ErrorCode.OVERLOADED));
+        startReturn(0).awaitResult();
+        fixture.assertReturnedAmount(RETURNED_AMOUNT + 1);
     }
 
     private TestRouteCall startReturn(int requestCount) {

@@ -62,7 +62,7 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
         call.submitRequest(
                 call.getPrincipal(), new AcceptHold(recall.id(), refund.amount(), refund.key()), response -> {
                     if (!(response instanceof Response.Transfer decided)) {
-                        call.sendView(response);
+                        call.sendView(isAcceptedWithOtherAmount(response) ? RECALL_DECIDED : response);
                     } else if (isAcceptedByKey(decided)) {
                         answerRepetition(decided);
                     } else {
@@ -70,6 +70,11 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
                         call.sendView(RECALL_DECIDED);
                     }
                 });
+    }
+
+    /** That is the only permanent conflict of a recall that was open. A copy of the pacs.004 would now refund, so this one must not be rejected. */
+    private static boolean isAcceptedWithOtherAmount(Response response) {
+        return response instanceof Response.Problem problem && problem.code() == ErrorCode.INVALID_STATE && problem.definitive();
     }
 
     private void continueIfNotFound(Response response, Runnable continuation) {
