@@ -17,6 +17,29 @@ The [codec](iso20022-codec.md) had no route. [The manual](../docs/iso20022.md) d
 | `CdtrAgt` | Must hold an `Othr/Id`, which costs one local read. An IBAN decides by itself. | No check. A sender that means an account number within that bank would pay another bank's customer. |
 | Messages above 64 KiB | One thread per node parses them. | The event loop, which 8 MiB would block for about 100 ms |
 
+## A verdict without an epoch
+
+An epoch keeps the answer to a former owner from deciding. A pacs.002 has none, so I went through the ways in which an old one can meet a waiting saga. This was done by reading the code, and changed nothing.
+
+| The old pacs.002 meets | Result |
+|---|---|
+| The same payment under a new owner | Right. The terms of a payment never change once its bank is asked, and it is asked in one step. The first verdict wins, and the bank is told the outcome. |
+| A payment that replaces one lost in a forced recovery or a restore | No effect if it names `OrgnlMsgId` or `ClrSysRef`, because [no transfer id is used twice](lost-identifiers.md) |
+| A return of its payment | No effect. Only the return's own id names it. |
+| A new payment with the same `TxId`, after the claim has expired or was lost | **It decides that payment if it names only `OrgnlTxId` and `DbtrAgt`.** That needs a payer's bank that uses the id again, and a payee's bank that repeats the old verdict within the new payment's timeout. An epoch would not tell the two apart either. |
+
+## In `verify`
+
+The racers of P16 and P17 send pacs.008, pacs.028 and pacs.004 beside their JSON lines, so that each format is checked against the other and against the balances. They write the XML themselves. The simulator has no gateway, and so no ISO 20022.
+The first run with pacs.004 messages found [F730](bugs/F730-return-rejected-after-a-competing-accept.md). Two builds that each lacked two of these rules ran for 35 s with two faults:
+
+| Removed rule | Violations |
+|---|---|
+| `TxId` is a transaction id, and not only a key | 549 of P16 |
+| An accepted recall stores the key of its pacs.004, and the gateway compares it | 52 of P17 |
+| `deadline` applies to a pacs.008 | 27 of P16 |
+| The shard refuses the refund of a pacs.004 after an intervening accept | **None.** It needs a gateway that pauses between two requests, so only `PaymentReturnTest` covers it. |
+
 ## Cost against JSON
 
 These are single runs on 20 cores of a 32-core AMD EPYC host, whose other cores ran builds and tests. That inflates every CPU time, so compare only within a pair. None had a miss or a violation.

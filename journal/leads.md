@@ -54,6 +54,12 @@ Suspicions from reading the code, or from single observations, by models acting 
 - A node that got SIGTERM under load answered up to 40 requests with 504 within seconds. Three 504s followed 26 to 30 s of waiting on three cores. Neither was traced.
 - `storm` at 12,000/s had 46,539 misses in one of four runs on shared cores.
 
+## ISO 20022
+
+- A pacs.004 that gets `RJCT` for lack of funds leaves its recall open and stores nothing, so a delayed copy of it can still pay.
+- A pacs.002 that names only `OrgnlTxId` has no period of validity, so it can decide a [later payment with that id](iso20022-routes.md#a-verdict-without-an-epoch).
+- A participant can get a `bic` with an unknown country, which no message may then name.
+
 ## Windows and caps
 
 - The ids of wholly lost windows are used again unless the first close after the recovery names the highest of them.

@@ -18,8 +18,17 @@ that decline. The same process reads and acknowledges the streams. The first gue
 
 `OfflineDeclines` accepts `AB08` without a verdict only within 30 s of a fault, and only if the bank got no new request from 4 s to 1 s before the decline. The saved history passes with it.
 
-The history still lacks the bank's streams and acknowledgements. Near a fault, the rule therefore also accepts a cluster that stops delivering to a connected bank and declares it offline. Recording them would close that gap.
+## Second attempt
+
+Near a fault, that rule also accepted a cluster that stops delivering to a connected bank and declares it offline. The history now has a `BankPresence` for each time at which a site had to count the bank as online:
+
+- Its stream's own node had the acknowledgement of every line read, and the stream outlasted that. The streams have keep-alive lines, so this needs no message, and a stall of the checker is recognized.
+- The site refused a stream because the delivery is push, so the checker and its endpoint were running.
+
+A decline also fails if three sites had a presence from 4 s to 2 s before it. One site does not suffice, because the owner may be cut off from it.
+
+In a build whose relays ignored all streams for 8 of every 20 s, 35 s with `--delivery pull --faults site_partition` gave 16 violations. The same history without its presences gave none.
 
 ## Tests
 
-`HistoryCheckerTest.acceptsAnOfflineDeclineOnlyAfterAFaultAndNoNewRequest`.
+`PresenceTrackerTest`, `HistoryCheckerTest.acceptsAnOfflineDeclineOnlyAfterAFaultAndNoNewRequest` and `detectsAnOfflineDeclineOfABankThatWasPresentAtAMajorityOfSites`.
