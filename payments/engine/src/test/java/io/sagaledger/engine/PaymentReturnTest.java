@@ -1,12 +1,13 @@
 package io.sagaledger.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.sagaledger.model.operation.transfer.AcceptHold;
+
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +86,9 @@ class PaymentReturnTest {
         fixture.cluster.runSaga(new AcceptHold(recall.id(), 1));
 
         assertThat(paused.awaitResult())
-                .isInstanceOfSatisfying(Response.Problem.class, problem -> assertThat(problem.code()).isEqualTo(ErrorCode.OVERLOADED));
+                .isInstanceOfSatisfying(
+                        Response.Problem.class,
+                        problem -> assertThat(problem.code()).isEqualTo(ErrorCode.OVERLOADED));
         startReturn(0).awaitResult();
         fixture.assertReturnedAmount(RETURNED_AMOUNT + 1);
     }

@@ -150,7 +150,7 @@ final class Owner implements CallOwner, ChannelProposer {
             keys.prefetchKeys(receivedWrites, start, end);
             for (; start < end; start++) {
                 ForwardedWrite forwarded = receivedWrites.get(start);
-                if (!takeoverQueue.tryAddWrite(forwarded, context.getNowNanos())) {
+                if (!takeoverQueue.tryAddWrite(forwarded)) {
                     admitWrite(forwarded);
                 }
             }
@@ -160,8 +160,9 @@ final class Owner implements CallOwner, ChannelProposer {
     }
 
     private void admitQueuedUpdates() {
-        while (!takeoverQueue.isEmpty()) {
-            ForwardedWrite update = takeoverQueue.pollDueWrite(context.getNowNanos(), context.getClusterTimeMillis());
+        while (takeoverQueue.isActive()) {
+            takeoverQueue.advanceTime(context.getNowNanos());
+            ForwardedWrite update = takeoverQueue.pollDueWrite(context.getClusterTimeMillis());
             if (update == null) {
                 return;
             }
@@ -303,7 +304,7 @@ final class Owner implements CallOwner, ChannelProposer {
             blockedWrites = new ArrayList<>();
             writes.forEach(this::addInternalWrite);
         }
-        if (!takeoverQueue.isEmpty()) {
+        if (takeoverQueue.isActive()) {
             admitReceivedWrites();
         }
         fireTimers();

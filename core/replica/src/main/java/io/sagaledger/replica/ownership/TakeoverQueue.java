@@ -18,20 +18,30 @@ final class TakeoverQueue {
 
     static final int MAX_COUNT = 4_096;
 
+    /** Exceeds the interval between ticks. A longer interval is a stall, in which the owner receives nothing, and extends the duration. */
+    static final long MAX_INTERVAL_NANOS = 100_000_000;
+
     private record Update(long deadlineMillis, long arrivalIndex, ForwardedWrite write) {}
 
-    private final long endNanos;
     private final PriorityQueue<Update> updates = new PriorityQueue<>(
             Comparator.comparingLong(Update::deadlineMillis).thenComparingLong(Update::arrivalIndex));
     private long arrivalCount;
+    private long remainingNanos = DURATION_NANOS;
+    private long lastNanos;
 
     TakeoverQueue(long epochStartNanos) {
-        endNanos = epochStartNanos + DURATION_NANOS;
+        lastNanos = epochStartNanos;
+    }
+
+    /** Precedes the other calls, and runs at least once per tick while the queue {@link #isActive}. */
+    void advanceTime(long nowNanos) {
+        remainingNanos -= Math.min(nowNanos - lastNanos, MAX_INTERVAL_NANOS);
+        lastNanos = nowNanos;
     }
 
     /** Returns whether a copy of {@code forwarded} was queued. */
-    boolean tryAddWrite(ForwardedWrite forwarded, long nowNanos) {
-        if (nowNanos >= endNanos && updates.isEmpty()) {
+    boolean tryAddWrite(ForwardedWrite forwarded) {
+        if (!isActive()) {
             return false;
         }
         long deadlineMillis = forwarded.getWrite().getFenceDeadlineMillis();
@@ -39,16 +49,16 @@ final class TakeoverQueue {
                 && updates.add(new Update(deadlineMillis, arrivalCount++, forwarded.copy()));
     }
 
-    boolean isEmpty() {
-        return updates.isEmpty();
+    boolean isActive() {
+        return remainingNanos > 0 || !updates.isEmpty();
     }
 
     /** Removes and returns the update with the earliest deadline if its wait has ended, and otherwise returns null. */
     @Nullable
-    ForwardedWrite pollDueWrite(long nowNanos, long clusterTimeMillis) {
+    ForwardedWrite pollDueWrite(long clusterTimeMillis) {
         Update first = updates.peek();
         boolean isDue = first != null
-                && (nowNanos >= endNanos
+                && (remainingNanos <= 0
                         || updates.size() > MAX_COUNT
                         || first.deadlineMillis() - clusterTimeMillis < MIN_REMAINING_MILLIS);
         return isDue ? updates.remove().write() : null;

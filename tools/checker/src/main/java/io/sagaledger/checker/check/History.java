@@ -1,8 +1,8 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.AliasUse;
 import io.sagaledger.checker.history.ApprovalCall;
+import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.CapMovement;
 import io.sagaledger.checker.history.CapReading;

@@ -1,7 +1,7 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.ApprovalCall;
+import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Transfer;
 
@@ -37,7 +37,8 @@ final class OfflineDeclines {
         return history.faults.stream()
                         .anyMatch(fault -> fault.startMicros() < declineMicros
                                 && declineMicros < fault.endMicros() + FAULT_RECOVERY_MICROS)
-                && countSitesWithPresence(history, startMicros, declineMicros - RETURN_DELAY_MICROS) < MAJORITY_SITE_COUNT
+                && countSitesWithPresence(history, startMicros, declineMicros - RETURN_DELAY_MICROS)
+                        < MAJORITY_SITE_COUNT
                 && history.approvalCalls.stream()
                         .noneMatch(call -> call.timeMicros() < endMicros && isSentAfter(history, call, startMicros));
     }

@@ -61,18 +61,22 @@ final class RecallCheck implements Check {
         }
     }
 
-    private static void checkReturnStatuses(RecallRound round, Map<String, RecallRound.View> outcomesById, Violations violations) {
+    private static void checkReturnStatuses(
+            RecallRound round, Map<String, RecallRound.View> outcomesById, Violations violations) {
         for (RecallRound.ReturnStatus status : round.returnStatuses()) {
             RecallRound.View outcome = outcomesById.get(status.transferId());
             violations.requireThat(
-                    outcome == null ? !status.completed() || !round.answered() : outcome.capturedAmount() == (status.completed() ? status.amount() : 0),
+                    outcome == null
+                            ? !status.completed() || !round.answered()
+                            : outcome.capturedAmount() == (status.completed() ? status.amount() : 0),
                     "the status of a pacs.004 contradicts what it has returned",
                     status,
                     round);
             for (RecallRound.ReturnStatus other : round.returnStatuses()) {
                 if (status.completed()) {
                     violations.requireThat(
-                            status.returnId().equals(other.returnId()) == (other.completed() && status.transferId().equals(other.transferId())),
+                            status.returnId().equals(other.returnId())
+                                    == (other.completed() && status.transferId().equals(other.transferId())),
                             "the completed pacs.004 messages and their transfers do not match one to one",
                             status,
                             other);

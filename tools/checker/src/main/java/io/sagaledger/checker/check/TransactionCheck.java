@@ -25,7 +25,8 @@ final class TransactionCheck implements Check {
             TransactionUse.UNKNOWN);
 
     /** A lookup can also see the state of a transfer in flight, which a pacs.002 calls pending. */
-    private static final Set<String> OPEN_OUTCOMES = Set.of("pending", "approving", "crediting", TransactionUse.UNKNOWN);
+    private static final Set<String> OPEN_OUTCOMES =
+            Set.of("pending", "approving", "crediting", TransactionUse.UNKNOWN);
 
     @Override
     public String getName() {
@@ -89,19 +90,28 @@ final class TransactionCheck implements Check {
     /** JSON and ISO 20022 report the same outcome of a transfer, and so do all copies of a pacs.008. */
     private static void checkStatuses(List<TransactionUse> uses, Violations violations) {
         List<TransactionUse> outcomes = uses.stream()
-                .filter(use -> !use.outcome().isEmpty() && use.kind() != Kind.BALANCE && !OPEN_OUTCOMES.contains(use.outcome()))
+                .filter(use -> !use.outcome().isEmpty()
+                        && use.kind() != Kind.BALANCE
+                        && !OPEN_OUTCOMES.contains(use.outcome()))
                 .toList();
         for (TransactionUse use : outcomes) {
             violations.requireThat(
-                    use.kind() == Kind.PAYMENT || use.outcome().equals(COMPLETED) || UNPAID_OUTCOMES.contains(use.outcome()),
+                    use.kind() == Kind.PAYMENT
+                            || use.outcome().equals(COMPLETED)
+                            || UNPAID_OUTCOMES.contains(use.outcome()),
                     "a lookup has an outcome without a cause",
                     use);
             for (TransactionUse other : outcomes) {
                 boolean isSameTransfer = use.transferId().equals(other.transferId());
                 if (isSameTransfer && !use.transferId().isEmpty()) {
-                    violations.requireThat(use.outcome().equals(other.outcome()), "a transfer has two outcomes", use, other);
+                    violations.requireThat(
+                            use.outcome().equals(other.outcome()), "a transfer has two outcomes", use, other);
                 } else if (use.messageId() != null && use.messageId().equals(other.messageId())) {
-                    violations.requireThat(isSameTransfer && use.outcome().equals(other.outcome()), "two copies of a message have different statuses", use, other);
+                    violations.requireThat(
+                            isSameTransfer && use.outcome().equals(other.outcome()),
+                            "two copies of a message have different statuses",
+                            use,
+                            other);
                 }
             }
         }

@@ -1,10 +1,10 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.RecallRound;
-import io.sagaledger.checker.history.TransactionUse;
 import io.sagaledger.checker.history.FaultInterval;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.RecallRound;
+import io.sagaledger.checker.history.TransactionUse;
 import io.sagaledger.checker.history.Transfer;
 import java.util.List;
 
@@ -60,12 +60,17 @@ final class WorkloadCoverageCheck implements Check {
     private static void checkIsoMessages(History history, Violations violations) {
         for (TransactionUse.Kind kind : List.of(TransactionUse.Kind.PAYMENT, TransactionUse.Kind.FINAL_LOOKUP)) {
             violations.requireThat(
-                    history.transactionUses.stream().anyMatch(use -> use.kind() == kind && use.messageId() != null && use.outcome().equals("completed")),
+                    history.transactionUses.stream()
+                            .anyMatch(use -> use.kind() == kind
+                                    && use.messageId() != null
+                                    && use.outcome().equals("completed")),
                     "no pacs.008 or no pacs.028 got ACSC",
                     kind);
         }
         violations.requireThat(
-                history.recallRounds.stream().flatMap(round -> round.returnStatuses().stream()).anyMatch(RecallRound.ReturnStatus::completed),
+                history.recallRounds.stream()
+                        .flatMap(round -> round.returnStatuses().stream())
+                        .anyMatch(RecallRound.ReturnStatus::completed),
                 "no pacs.004 got ACSC");
     }
 }

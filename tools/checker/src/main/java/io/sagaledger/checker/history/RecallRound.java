@@ -1,7 +1,7 @@
 package io.sagaledger.checker.history;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One payment, and the recalls, decisions and refunds that competed for it.

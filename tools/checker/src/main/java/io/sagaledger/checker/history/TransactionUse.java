@@ -1,6 +1,7 @@
 package io.sagaledger.checker.history;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One use of a transaction id of the bank that races its ids.
  *
@@ -22,7 +23,14 @@ public record TransactionUse(
     public static final long NO_DEADLINE = Long.MAX_VALUE;
     public static final String UNKNOWN = "unknown";
 
-    public TransactionUse(Kind kind, String transactionId, long startMicros, long endMicros, long deadlineMicros, String transferId, String outcome) {
+    public TransactionUse(
+            Kind kind,
+            String transactionId,
+            long startMicros,
+            long endMicros,
+            long deadlineMicros,
+            String transferId,
+            String outcome) {
         this(kind, transactionId, startMicros, endMicros, deadlineMicros, transferId, outcome, null);
     }
 

@@ -1,7 +1,5 @@
 package io.sagaledger.checker.workload;
 
-import java.util.function.Predicate;
-import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Micros;
 import java.io.IOException;
@@ -10,6 +8,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** A participant that sends ISO 20022 messages of one transaction. Each attempt goes to a random node. Thread-safe. */
@@ -21,7 +20,8 @@ record IsoBank(HttpApi api, Random random, String name, String bic, String token
     static IsoBank createBank(HttpApi api, Random random, String name, Map<String, Object> fields)
             throws IOException, InterruptedException {
         // No bank has the country AQ, Antarctica. Runs with one seed against one cluster need different BICs.
-        String letters = new Random().ints(6, 'A', 'Z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
+        String letters =
+                new Random().ints(6, 'A', 'Z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
         String bic = letters.substring(0, 4) + "AQ" + letters.substring(4) + "XXX";
         Map<String, Object> settings = new HashMap<>(fields);
         settings.put("bic", bic);
@@ -44,18 +44,28 @@ record IsoBank(HttpApi api, Random random, String name, String bic, String token
                 <IntrBkSttlmAmt Ccy="%s">1</IntrBkSttlmAmt><Dbtr/><DbtrAcct><Id><Othr><Id>%d</Id></Othr></Id></DbtrAcct>%s%s
                 <Cdtr/><CdtrAcct><Id><Othr><Id>%d</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>
                 """.formatted(
-                formatTransactionId("", transactionId), CURRENCY, payer, formatAgent("DbtrAgt", bic), formatAgent("CdtrAgt", payeeBic), payee));
+                        formatTransactionId("", transactionId),
+                        CURRENCY,
+                        payer,
+                        formatAgent("DbtrAgt", bic),
+                        formatAgent("CdtrAgt", payeeBic),
+                        payee));
     }
 
     /** Returns a pacs.028 for a payment of the bank with {@code payerBic}. */
     static String formatStatusRequest(String transactionId, String payerBic) {
-        return formatDocument("pacs.028.001.03", "FIToFIPmtStsReq", "status",
-                "</GrpHdr><TxInf>%s<OrgnlTxRef>%s</OrgnlTxRef></TxInf>".formatted(formatTransactionId("Orgnl", transactionId), formatAgent("DbtrAgt", payerBic)));
+        return formatDocument(
+                "pacs.028.001.03",
+                "FIToFIPmtStsReq",
+                "status",
+                "</GrpHdr><TxInf>%s<OrgnlTxRef>%s</OrgnlTxRef></TxInf>"
+                        .formatted(formatTransactionId("Orgnl", transactionId), formatAgent("DbtrAgt", payerBic)));
     }
 
     /** Returns a pacs.004 for the transfer {@code paymentId}. */
     static String formatReturn(String returnId, String paymentId, long amount) {
-        return formatDocument("pacs.004.001.09", "PmtRtr", "return", """
+        return formatDocument(
+                "pacs.004.001.09", "PmtRtr", "return", """
                 <NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>%s</RtrId><OrgnlClrSysRef>%s</OrgnlClrSysRef>
                 <RtrdIntrBkSttlmAmt Ccy="%s">%d</RtrdIntrBkSttlmAmt></TxInf>
                 """.formatted(returnId, paymentId, CURRENCY, amount));
@@ -63,11 +73,13 @@ record IsoBank(HttpApi api, Random random, String name, String bic, String token
 
     /** A UUID is too long for {@code TxId}. */
     private static String formatTransactionId(String prefix, String transactionId) {
-        return "<%1$s%2$s>%3$s</%1$s%2$s>".formatted(prefix, transactionId.contains("-") ? "UETR" : "TxId", transactionId);
+        return "<%1$s%2$s>%3$s</%1$s%2$s>"
+                .formatted(prefix, transactionId.contains("-") ? "UETR" : "TxId", transactionId);
     }
 
     private static String formatAgent(String element, String agentBic) {
-        return "<%1$s><FinInstnId>%2$s</FinInstnId></%1$s>".formatted(element, agentBic.isEmpty() ? "" : "<BICFI>" + agentBic + "</BICFI>");
+        return "<%1$s><FinInstnId>%2$s</FinInstnId></%1$s>"
+                .formatted(element, agentBic.isEmpty() ? "" : "<BICFI>" + agentBic + "</BICFI>");
     }
 
     /** {@code content} continues the group header. */
@@ -87,10 +99,14 @@ record IsoBank(HttpApi api, Random random, String name, String bic, String token
 
     /** Like {@link #sendMessage}, but also repeats a pacs.004 whose return has not ended. */
     IsoStatus sendReturn(String document) throws InterruptedException {
-        return repeatMessage(document, "", status -> !status.equals(IsoStatus.UNKNOWN) && !status.outcome().equals("pending"));
+        return repeatMessage(
+                document,
+                "",
+                status -> !status.equals(IsoStatus.UNKNOWN) && !status.outcome().equals("pending"));
     }
 
-    private IsoStatus repeatMessage(String document, String query, Predicate<IsoStatus> isFinal) throws InterruptedException {
+    private IsoStatus repeatMessage(String document, String query, Predicate<IsoStatus> isFinal)
+            throws InterruptedException {
         long deadlineMicros = Micros.readClock() + RecordingClient.RETRY_TIMEOUT_MICROS;
         while (Micros.readClock() < deadlineMicros) {
             IsoStatus status = sendAttempt(document, query);

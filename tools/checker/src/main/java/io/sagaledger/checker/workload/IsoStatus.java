@@ -20,7 +20,8 @@ record IsoStatus(String transferId, String outcome) {
     static IsoStatus parseResponse(int statusCode, String body) {
         String status = statusCode == 200 ? findText(body, "TxSts") : "";
         String transferId = findText(body, "ClrSysRef");
-        if (TEMPORARY_STATUS_CODES.contains(statusCode) || (status.equals("PDNG") && findText(body, "Cd").equals("ED06"))) {
+        if (TEMPORARY_STATUS_CODES.contains(statusCode)
+                || (status.equals("PDNG") && findText(body, "Cd").equals("ED06"))) {
             return UNKNOWN;
         }
         return new IsoStatus(

@@ -1,14 +1,14 @@
 package io.sagaledger.checker.workload;
 
-import io.sagaledger.checker.history.Micros;
-import io.sagaledger.checker.history.BankPresence;
-import io.sagaledger.devcluster.ClusterFile;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Json;
+import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.RunFailure;
+import io.sagaledger.devcluster.ClusterFile;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,7 +48,8 @@ final class MessagePuller implements AutoCloseable {
     private final AtomicLong presenceCount = new AtomicLong();
     private volatile boolean closed;
 
-    private record OpenStream(ClusterFile.Node node, String id, AtomicLong recordedSequence, PresenceTracker presence) {}
+    private record OpenStream(
+            ClusterFile.Node node, String id, AtomicLong recordedSequence, PresenceTracker presence) {}
 
     /** {@code listener} gets each message with the site of its stream. */
     MessagePuller(HttpApi api, HistoryFile history, Random random, BiConsumer<JsonNode, String> listener) {
@@ -98,7 +99,8 @@ final class MessagePuller implements AutoCloseable {
         ClusterFile.Node node = api.chooseNode(random, site);
         long startMicros = Micros.readClock();
         HttpResponse<InputStream> response = api.sendRequest(
-                api.createRequest(node, Caller.APPROVING_BANK, "GET", "/v1/messages", "").header("Sagaledger-Keep-Alive", "?1"),
+                api.createRequest(node, Caller.APPROVING_BANK, "GET", "/v1/messages", "")
+                        .header("Sagaledger-Keep-Alive", "?1"),
                 HttpApi.REQUEST_TIMEOUT,
                 HttpResponse.BodyHandlers.ofInputStream());
         try (var lines = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
@@ -112,7 +114,13 @@ final class MessagePuller implements AutoCloseable {
             } else if (head == null || !head.path("site").asText().equals(site)) {
                 recordViolation(site, "its first line is " + head);
             } else {
-                readMessages(new OpenStream(node, head.path("stream").asText(), new AtomicLong(), new PresenceTracker(site, Micros.readClock())), lines);
+                readMessages(
+                        new OpenStream(
+                                node,
+                                head.path("stream").asText(),
+                                new AtomicLong(),
+                                new PresenceTracker(site, Micros.readClock())),
+                        lines);
             }
         }
     }
@@ -163,7 +171,8 @@ final class MessagePuller implements AutoCloseable {
         }
     }
 
-    private boolean tryAcknowledge(ClusterFile.Node node, OpenStream stream, long sequence) throws InterruptedException {
+    private boolean tryAcknowledge(ClusterFile.Node node, OpenStream stream, long sequence)
+            throws InterruptedException {
         String body = Json.MAPPER
                 .createObjectNode()
                 .put("stream", stream.id())
@@ -171,12 +180,7 @@ final class MessagePuller implements AutoCloseable {
                 .toString();
         try {
             HttpResponse<String> response = api.sendRequest(
-                    api.createRequest(
-                            node,
-                            Caller.APPROVING_BANK,
-                            "POST",
-                            "/v1/messages/acknowledgements",
-                            body),
+                    api.createRequest(node, Caller.APPROVING_BANK, "POST", "/v1/messages/acknowledgements", body),
                     ACKNOWLEDGEMENT_TIMEOUT);
             // A node that is being rebuilt may be unable to verify the token.
             if (response.statusCode() != 200 && response.statusCode() != 503) {

@@ -32,7 +32,9 @@ final class PresenceTracker {
 
     /** Records that the stream's own node had the acknowledgement of every line that was read before {@code startMicros}. */
     synchronized void recordAcknowledgement(long startMicros, long endMicros) {
-        if (candidate == null && startMicros >= currentSinceMicros && endMicros - startMicros <= MAX_ACKNOWLEDGEMENT_MICROS) {
+        if (candidate == null
+                && startMicros >= currentSinceMicros
+                && endMicros - startMicros <= MAX_ACKNOWLEDGEMENT_MICROS) {
             candidate = new BankPresence(site, startMicros, endMicros);
         }
     }

@@ -1,18 +1,18 @@
 package io.sagaledger.checker.workload;
 
-import java.util.Set;
-import java.util.Map;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Json;
 import io.sagaledger.checker.history.RecallRound;
 import io.sagaledger.checker.history.RunFailure;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -29,7 +29,8 @@ final class RecallRacer {
     private static final int SPREAD_MILLIS = 100;
 
     /** Earlier returns can leave too little of the payment, and a fault can expire a refund. */
-    private static final Set<String> RETURN_REJECTIONS = Set.of("refund_exceeds_captured", "invalid_state", "invalid_request", "expired");
+    private static final Set<String> RETURN_REJECTIONS =
+            Set.of("refund_exceeds_captured", "invalid_state", "invalid_request", "expired");
 
     private final HistoryFile history;
     private final LineSender sender;
@@ -67,7 +68,7 @@ final class RecallRacer {
         return sender.sendLine(createLine("create_account")
                         .put("id", id)
                         .put("currency", IsoBank.CURRENCY)
-.put("participant", bank.name())
+                        .put("participant", bank.name())
                         .put("opening_balance", OPENING_BALANCE))
                 .has("balance");
     }

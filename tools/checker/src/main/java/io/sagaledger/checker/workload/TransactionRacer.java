@@ -55,7 +55,11 @@ final class TransactionRacer {
         operator = new Provisioner(api);
         String payeeName = "receiving-" + firstAccount;
         payerBank = IsoBank.createBank(api, random, name, Map.of());
-        payeeBank = IsoBank.createBank(api, random, payeeName, Map.of("credit_approval_url", endpoint.addHandler("transactions", this::handlePost)));
+        payeeBank = IsoBank.createBank(
+                api,
+                random,
+                payeeName,
+                Map.of("credit_approval_url", endpoint.addHandler("transactions", this::handlePost)));
         String currency = IsoBank.CURRENCY;
         try (TaskGroup tasks = new TaskGroup(history)) {
             IntStream.range(0, PAYER_COUNT)
@@ -185,12 +189,22 @@ final class TransactionRacer {
     private void sendIsoPayment(String id, long payer, long deadlineMicros) {
         String messageId = Long.toHexString(random.nextLong());
         long payee = selectPayee(id);
-        String document = payerBank.formatPayment(messageId, id, payer, payee, payee == approvingPayee ? payeeBank.bic() : "");
-        String query = "?wait=terminal" + (deadlineMicros == TransactionUse.NO_DEADLINE ? "" : "&deadline=" + formatTime(deadlineMicros));
+        String document =
+                payerBank.formatPayment(messageId, id, payer, payee, payee == approvingPayee ? payeeBank.bic() : "");
+        String query = "?wait=terminal"
+                + (deadlineMicros == TransactionUse.NO_DEADLINE ? "" : "&deadline=" + formatTime(deadlineMicros));
         TaskGroup.Task attempt = () -> {
             long startMicros = Micros.readClock();
             IsoStatus status = payerBank.sendMessage(document, query);
-            history.appendEvent(new TransactionUse(Kind.PAYMENT, id, startMicros, Micros.readClock(), deadlineMicros, status.transferId(), status.outcome(), messageId));
+            history.appendEvent(new TransactionUse(
+                    Kind.PAYMENT,
+                    id,
+                    startMicros,
+                    Micros.readClock(),
+                    deadlineMicros,
+                    status.transferId(),
+                    status.outcome(),
+                    messageId));
         };
         try (TaskGroup tasks = new TaskGroup(history)) {
             tasks.startTask(attempt);
@@ -220,18 +234,21 @@ final class TransactionRacer {
         if (random.nextBoolean()) {
             long startMicros = Micros.readClock();
             IsoStatus status = bank.sendMessage(IsoBank.formatStatusRequest(id, payerBank.bic()), "");
-            history.appendEvent(new TransactionUse(kind, id, startMicros, Micros.readClock(), TransactionUse.NO_DEADLINE, status.transferId(), status.outcome(), Long.toHexString(random.nextLong())));
-        } else {
-            sendLine(
+            history.appendEvent(new TransactionUse(
                     kind,
-                    bank,
-                    createLine("get_transfer", id).put("participant", name),
-                    TransactionUse.NO_DEADLINE);
+                    id,
+                    startMicros,
+                    Micros.readClock(),
+                    TransactionUse.NO_DEADLINE,
+                    status.transferId(),
+                    status.outcome(),
+                    Long.toHexString(random.nextLong())));
+        } else {
+            sendLine(kind, bank, createLine("get_transfer", id).put("participant", name), TransactionUse.NO_DEADLINE);
         }
     }
 
-    private void sendLine(Kind kind, IsoBank bank, ObjectNode line, long deadlineMicros)
-            throws InterruptedException {
+    private void sendLine(Kind kind, IsoBank bank, ObjectNode line, long deadlineMicros) throws InterruptedException {
         long startMicros = Micros.readClock();
         JsonNode body = bank.createLineSender().sendLine(line);
         String outcome = body.path("code")

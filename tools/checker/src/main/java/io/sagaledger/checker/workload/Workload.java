@@ -1,6 +1,5 @@
 package io.sagaledger.checker.workload;
 
-import java.util.ArrayList;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.CreditRace;
@@ -13,6 +12,7 @@ import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;

@@ -1,10 +1,10 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.BankPresence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sagaledger.checker.history.ApprovalCall;
+import io.sagaledger.checker.history.BankPresence;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
@@ -308,7 +308,8 @@ class HistoryCheckerTest {
 
     @ParameterizedTest
     @CsvSource({"3, 13, true", "2, 13, false", "5, 11, false", "5, 15, false"})
-    void detectsAnOfflineDeclineOfABankThatWasPresentAtAMajorityOfSites(int siteCount, long presenceSecond, boolean expectsViolation) {
+    void detectsAnOfflineDeclineOfABankThatWasPresentAtAMajorityOfSites(
+            int siteCount, long presenceSecond, boolean expectsViolation) {
         forgePayeeDecline("AB08", 16);
         history.addFault(1, 20, true);
         for (int site = 1; site <= siteCount; site++) {

@@ -1,14 +1,14 @@
 package io.sagaledger.checker.check;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sagaledger.checker.history.RecallRound.ReturnStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.checker.history.RecallRound;
+import io.sagaledger.checker.history.RecallRound.ReturnStatus;
 import io.sagaledger.checker.history.RecallRound.View;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecallCheckTest {
     private static final View HELD = new View("a", "recall", "held", 0, 10, 10);
@@ -45,7 +45,16 @@ class RecallCheckTest {
     @Test
     void acceptsCopiesOfAReturnWithOneStatus() {
         var accept = new ReturnStatus("R1", 60, true, "a");
-        assertThat(listViolations(100, List.of(accept, accept, new ReturnStatus("R2", 40, true, "r"), new ReturnStatus("R3", 1, false, "")), RETURNED, REFUND)).isEmpty();
+        assertThat(listViolations(
+                        100,
+                        List.of(
+                                accept,
+                                accept,
+                                new ReturnStatus("R2", 40, true, "r"),
+                                new ReturnStatus("R3", 1, false, "")),
+                        RETURNED,
+                        REFUND))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -57,10 +66,14 @@ class RecallCheckTest {
         "R2, 39, true, r, contradicts",
         "R2, 40, true, '', contradicts"
     })
-    void findsAWrongStatusOfAReturn(String returnId, long amount, boolean completed, String transferId, String expected) {
-        List<ReturnStatus> statuses = List.of(new ReturnStatus("R1", 60, true, "a"), new ReturnStatus(returnId, amount, completed, transferId));
+    void findsAWrongStatusOfAReturn(
+            String returnId, long amount, boolean completed, String transferId, String expected) {
+        List<ReturnStatus> statuses = List.of(
+                new ReturnStatus("R1", 60, true, "a"), new ReturnStatus(returnId, amount, completed, transferId));
 
-        assertThat(listViolations(100, statuses, RETURNED, REFUND)).isNotEmpty().allMatch(message -> message.contains(expected));
+        assertThat(listViolations(100, statuses, RETURNED, REFUND))
+                .isNotEmpty()
+                .allMatch(message -> message.contains(expected));
     }
 
     private static List<String> listViolations(long returnedAmount, View... views) {

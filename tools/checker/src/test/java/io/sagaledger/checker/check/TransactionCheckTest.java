@@ -62,7 +62,13 @@ class TransactionCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"first,completed,false", "'',unknown,false", "first,expired,true", "second,duplicate_transaction,true", "'',deadline_passed,true"})
+    @CsvSource({
+        "first,completed,false",
+        "'',unknown,false",
+        "first,expired,true",
+        "second,duplicate_transaction,true",
+        "'',deadline_passed,true"
+    })
     void requiresOneStatusForAllCopiesOfAMessage(String transferId, String outcome, boolean expectsViolation) {
         var original = new TransactionUse(Kind.PAYMENT, "id", 0, SECOND, NO_DEADLINE, "first", "completed", "M1");
         var copy = new TransactionUse(Kind.PAYMENT, "id", 0, SECOND, NO_DEADLINE, transferId, outcome, "M1");
@@ -73,7 +79,8 @@ class TransactionCheckTest {
     @ParameterizedTest
     @CsvSource({"first,completed,false", "first,pending,false", "first,expired,true", "'',invalid_request,true"})
     void requiresALookupToReportTheOutcomeOfItsPayment(String transferId, String outcome, boolean expectsViolation) {
-        assertThat(countViolations(ORIGINAL, createUse(Kind.PAYER_LOOKUP, 1, transferId, outcome)) > 0).isEqualTo(expectsViolation);
+        assertThat(countViolations(ORIGINAL, createUse(Kind.PAYER_LOOKUP, 1, transferId, outcome)) > 0)
+                .isEqualTo(expectsViolation);
     }
 
     private static TransactionUse createUse(Kind kind, long startSeconds, String transferId, String outcome) {

@@ -74,7 +74,9 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
 
     /** That is the only permanent conflict of a recall that was open. A copy of the pacs.004 would now refund, so this one must not be rejected. */
     private static boolean isAcceptedWithOtherAmount(Response response) {
-        return response instanceof Response.Problem problem && problem.code() == ErrorCode.INVALID_STATE && problem.definitive();
+        return response instanceof Response.Problem problem
+                && problem.code() == ErrorCode.INVALID_STATE
+                && problem.definitive();
     }
 
     private void continueIfNotFound(Response response, Runnable continuation) {
