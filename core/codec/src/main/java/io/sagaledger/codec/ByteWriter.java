@@ -103,7 +103,7 @@ public final class ByteWriter {
     }
 
     /** Writes the first {@code count} of {@code values} like {@link #writeVarLong}, without their count. */
-    void writeVarLongs(long[] values, int count) {
+    public void writeVarLongs(long[] values, int count) {
         ensureCapacity(count * VARINT_CAPACITY_BYTES);
         int position = size;
         for (int index = 0; index < count; index++) {

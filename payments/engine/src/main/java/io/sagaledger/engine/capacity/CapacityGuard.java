@@ -226,7 +226,7 @@ public final class CapacityGuard {
                 sagaUsage.getAllocatedDetailBytes() - sagaUsage.getDetailBytes().getTotal();
         long ownRowBytes = sagaUsage.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
         long ownDetailBytes = sagaUsage.getDetailBytes().get(participantId);
-        long ownBytes = getSagaBytes(participantId) + unappliedBytes;
+        long ownBytes = ownRowBytes + ownDetailBytes + getGroupAndNoticeBytes(participantId) + unappliedBytes;
         long freeBytes = unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes;
         return hasShare(principal, ownBytes, freeBytes)
                 && leavesReserve(principal, sagaReserve, ownBytes, freeBytes)
@@ -254,7 +254,11 @@ public final class CapacityGuard {
     private long getSagaBytes(int participantId) {
         return sagaUsage.getSagaCounts().get(participantId) * SAGA_ROW_BYTES
                 + sagaUsage.getDetailBytes().get(participantId)
-                + groups.getUsedBytes().get(participantId)
+                + getGroupAndNoticeBytes(participantId);
+    }
+
+    private long getGroupAndNoticeBytes(int participantId) {
+        return groups.getUsedBytes().get(participantId)
                 + notices.getBytes(ApprovalRole.PAYER, participantId)
                 + notices.getRecallBytes(participantId);
     }

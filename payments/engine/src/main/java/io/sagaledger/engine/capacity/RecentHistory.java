@@ -19,14 +19,18 @@ final class RecentHistory {
 
     /** Changes nothing, because only the owner calls it for some writes. */
     long getBytes(int participantId, long timeMillis) {
-        long elapsedWindowCount = timeMillis / windowMillis - windowNumber;
-        return (elapsedWindowCount < 1 ? previousBytes.get(participantId) : 0)
-                + (elapsedWindowCount < 2 ? currentBytes.get(participantId) : 0);
+        long elapsedMillis = getElapsedMillis(timeMillis);
+        return (elapsedMillis < windowMillis ? previousBytes.get(participantId) : 0)
+                + (elapsedMillis < 2 * windowMillis ? currentBytes.get(participantId) : 0);
+    }
+
+    private long getElapsedMillis(long timeMillis) {
+        return timeMillis - windowNumber * windowMillis;
     }
 
     void advanceTime(long timeMillis) {
-        long elapsedWindowCount = timeMillis / windowMillis - windowNumber;
-        if (elapsedWindowCount > 0) {
+        if (getElapsedMillis(timeMillis) >= windowMillis) {
+            long elapsedWindowCount = getElapsedMillis(timeMillis) / windowMillis;
             windowNumber += elapsedWindowCount;
             previousBytes = elapsedWindowCount == 1 ? currentBytes : new IntLongHashMap();
             currentBytes = new IntLongHashMap();

@@ -51,6 +51,9 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
 
     private final CodeTable<SagaDefinition> definitions;
 
+    /** The definition whose code is in the row, or null before {@link #getDefinition} has looked it up. */
+    private @Nullable SagaDefinition cachedDefinition;
+
     Saga(CodeTable<SagaDefinition> definitions) {
         this.definitions = definitions;
     }
@@ -65,6 +68,7 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
 
     void copyFrom(int ownShard, int rowSlot, Row row, byte @Nullable [] rowDetails) {
         row.copyTo(values, SagaRow.COLUMN_COUNT);
+        cachedDefinition = null;
         shard = ownShard;
         details = rowDetails;
         storedDetailBytes = getDetailBytes();
@@ -96,12 +100,18 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
     }
 
     public SagaDefinition getDefinition() {
-        return definitions.get((int) TransferRow.DEFINITION.get(values));
+        SagaDefinition definition = cachedDefinition;
+        if (definition == null) {
+            definition = definitions.get((int) TransferRow.DEFINITION.get(values));
+            cachedDefinition = definition;
+        }
+        return definition;
     }
 
     /** Only the start and the migration of an upgrade call this. */
     public void setDefinition(SagaDefinition definition) {
         TransferRow.DEFINITION.set(values, definition.getCode());
+        cachedDefinition = definition;
     }
 
     /** Returns the step that is being executed or awaited. */

@@ -111,12 +111,11 @@ public final class DeadlineQueue {
     }
 
     private long getDeadline(int index) {
-        return heap.get(index).get(DEADLINE);
+        return heap.peekValue(index, DEADLINE);
     }
 
     private void moveNode(int sourceIndex, int targetIndex) {
-        Row source = heap.get(sourceIndex);
-        setNode(targetIndex, source.get(DEADLINE), source.getInt(SLOT));
+        setNode(targetIndex, getDeadline(sourceIndex), (int) heap.peekValue(sourceIndex, SLOT));
     }
 
     private void setNode(int index, long deadline, int slot) {

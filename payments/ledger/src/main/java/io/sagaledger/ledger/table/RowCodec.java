@@ -9,21 +9,29 @@ import io.sagaledger.codec.Row;
 final class RowCodec {
     private final long[] previous;
 
+    /** The mask and the ZigZag differences of the row that is being written. */
+    private final long[] varints;
+
     RowCodec(int columnCount) {
+        varints = new long[1 + columnCount];
         previous = new long[columnCount];
     }
 
     void writeRow(Row row, ByteWriter writer) {
         long changedMask = 0;
+        int count = 1;
         for (int column = 0; column < previous.length; column++) {
-            changedMask |= (row.get(column) == previous[column] ? 0L : 1L) << column;
+            long value = row.get(column);
+            long difference = value - previous[column];
+            // Whether a column changes is unpredictable, so this has no branch.
+            long changedBit = (difference | -difference) >>> (Long.SIZE - 1);
+            previous[column] = value;
+            varints[count] = (difference << 1) ^ (difference >> (Long.SIZE - 1));
+            count += (int) changedBit;
+            changedMask |= changedBit << column;
         }
-        writer.writeVarLong(changedMask);
-        for (long mask = changedMask; mask != 0; mask &= mask - 1) {
-            int column = Long.numberOfTrailingZeros(mask);
-            writer.writeSignedVarLong(row.get(column) - previous[column]);
-            previous[column] = row.get(column);
-        }
+        varints[0] = changedMask;
+        writer.writeVarLongs(varints, count);
     }
 
     void readRow(ByteReader reader, long[] target, int offset) {

@@ -31,6 +31,13 @@ public final class RowMap {
     private long lastKey;
     private int lastSlot;
 
+    /** The keys of the last {@link #prefetchRows}, and the probable index of each one's row. Lookups mostly follow in this order. */
+    private long[] prefetchedKeys = {};
+
+    private int[] guessedRowIndexes = {};
+    private int prefetchedCount;
+    private int nextPrefetchedPosition;
+
     public RowMap(int columnCount) {
         this.columnCount = columnCount;
         rows = new RowList(columnCount);
@@ -97,18 +104,26 @@ public final class RowMap {
      * overlap. The caller stores the meaningless result, so that the compiler keeps the reads.
      */
     public long prefetchRows(LongArrayList keys) {
-        int[] values = new int[keys.size()];
-        for (int position = 0; position < values.length; position++) {
+        int count = keys.size();
+        if (count > prefetchedKeys.length) {
+            prefetchedKeys = new long[2 * count];
+            guessedRowIndexes = new int[2 * count];
+        }
+        prefetchedCount = count;
+        nextPrefetchedPosition = 0;
+        int[] values = guessedRowIndexes;
+        for (int position = 0; position < count; position++) {
+            prefetchedKeys[position] = keys.get(position);
             values[position] = hashKey(keys.get(position));
         }
         long sum = 0;
-        for (int tag : values) {
-            sum += index.prefetchBuckets(tag);
+        for (int position = 0; position < count; position++) {
+            sum += index.prefetchBuckets(values[position]);
         }
-        for (int position = 0; position < values.length; position++) {
+        for (int position = 0; position < count; position++) {
             values[position] = Math.max(0, index.guessSlot(values[position]) - 1);
         }
-        return sum + rows.prefetchRows(values, values.length);
+        return sum + rows.prefetchRows(values, count);
     }
 
     /** Visits the rows in an unspecified order. */
@@ -169,7 +184,12 @@ public final class RowMap {
 
     /** Remembers its result, because the authorization and each step of a command look up the same account. */
     private int findSlot(long key) {
-        if (key != lastKey) {
+        if (nextPrefetchedPosition < prefetchedCount && prefetchedKeys[nextPrefetchedPosition] == key) {
+            // A second probe would repeat the mispredicted branches of the first. The row's key proves the guess.
+            int rowIndex = guessedRowIndexes[nextPrefetchedPosition++];
+            lastKey = key;
+            lastSlot = rowIndex < size() && rows.peekValue(rowIndex, KEY_COLUMN) == key ? rowIndex + 1 : probeIndex(key);
+        } else if (key != lastKey) {
             lastKey = key;
             lastSlot = probeIndex(key);
         }

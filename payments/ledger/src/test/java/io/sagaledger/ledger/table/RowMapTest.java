@@ -51,6 +51,28 @@ class RowMapTest {
         snapshotChecks.forEach(Runnable::run);
     }
 
+    @Property(tries = 200)
+    void findsRowsThatChangedSinceTheirPrefetch(@ForAll Random random) {
+        RowMap table = new RowMap(2);
+        Map<Long, Long> model = new HashMap<>();
+        for (int batch = 0; batch < 50; batch++) {
+            long[] keys = random.longs(random.nextInt(20), 1, 30).toArray();
+            table.prefetchRows(LongArrayList.from(keys));
+            for (long key : keys) {
+                long changedKey = random.nextLong(1, 30);
+                if (random.nextBoolean()) {
+                    table.remove(changedKey);
+                    model.remove(changedKey);
+                } else {
+                    table.findOrInsert(changedKey).add(1, changedKey);
+                    model.merge(changedKey, changedKey, Long::sum);
+                }
+                Row found = table.findRow(key);
+                assertThat(found == null ? null : found.get(1)).isEqualTo(model.get(key));
+            }
+        }
+    }
+
     @Test
     void scanAndSnapshotAreStableWhileAnotherThreadModifiesTheTable() {
         int rowCount = 20_000;
