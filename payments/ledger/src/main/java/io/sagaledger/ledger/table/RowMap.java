@@ -188,7 +188,8 @@ public final class RowMap {
             // A second probe would repeat the mispredicted branches of the first. The row's key proves the guess.
             int rowIndex = guessedRowIndexes[nextPrefetchedPosition++];
             lastKey = key;
-            lastSlot = rowIndex < size() && rows.peekValue(rowIndex, KEY_COLUMN) == key ? rowIndex + 1 : probeIndex(key);
+            lastSlot =
+                    rowIndex < size() && rows.peekValue(rowIndex, KEY_COLUMN) == key ? rowIndex + 1 : probeIndex(key);
         } else if (key != lastKey) {
             lastKey = key;
             lastSlot = probeIndex(key);
