@@ -5,6 +5,7 @@ import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.SagaledgerException;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 
 /** The {@code demo} command. */
@@ -47,9 +49,23 @@ public final class DemoCommand implements Callable<Integer> {
             printSection("Killed site %s with transfers in flight.".formatted(KILLED_SITE));
             runPhase(load);
             return checkResults(load, clients.getFirst()) ? 0 : 1;
+        } catch (CompletionException exception) {
+            throw toCommandFailure(exception);
         } finally {
             clients.forEach(SagaledgerClient::close);
         }
+    }
+
+    /** Returns the failure of a request as an exception that the command prints in one line. Rethrows any other {@code exception}. */
+    static IOException toCommandFailure(CompletionException exception) {
+        if (!(exception.getCause() instanceof SagaledgerException failure)) {
+            throw exception;
+        }
+        String message = failure.isRetryable()
+                ? "the demo's cluster did not complete a request in time, so the ledger was not checked."
+                        + " Check that this host has free CPU time and memory for five nodes, and run the demo again."
+                : "the demo's cluster refused a request, so the ledger was not checked.";
+        return new IOException(message + " The request ended with " + failure.getMessage(), failure);
     }
 
     private static void runPhase(DemoLoad load) throws InterruptedException {
