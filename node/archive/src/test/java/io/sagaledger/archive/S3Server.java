@@ -118,8 +118,8 @@ final class S3Server implements AutoCloseable {
             try (ObjectStore store = openStore("", ENVIRONMENT)) {
                 store.putObject("probe", new byte[1]);
                 // Once the first upload has created a volume, the server delays all others until 15 s after its start.
-                // That exceeds the socket
-                // timeout, so the client repeats the upload, and the server completes both attempts.
+                // That exceeds the socket timeout, so the client repeats the upload,
+                // and the server completes both attempts.
                 store.putObject("probe", new byte[1]);
                 return;
             } catch (IOException error) {

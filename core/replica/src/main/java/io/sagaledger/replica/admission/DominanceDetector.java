@@ -48,8 +48,7 @@ final class DominanceDetector {
         // The votes that remain are a lower bound of a new candidate's writes.
         boolean sameCandidate = candidateId == countedId;
         int count = sameCandidate ? intervalCountOfCountedId : voteCount;
-        // A payment and a decision count once, because a bank with an endpoint submits no verdicts and one that pulls
-        // does.
+        // A payment and a decision count once together, because only a bank that pulls submits verdicts.
         int pairCount = sameCandidate
                 ? Math.min(intervalDecisionCountOfCountedId, count - intervalDecisionCountOfCountedId)
                 : 0;

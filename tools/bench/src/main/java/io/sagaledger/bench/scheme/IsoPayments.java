@@ -109,8 +109,7 @@ final class IsoPayments {
             return false;
         }
         Result report = reports.getFirst();
-        // A payment that has expired without the claim of its id may be a duplicate, so only the platform's id names
-        // it.
+        // A payment that expired without its claim may be a duplicate, so only the platform's id names it.
         boolean isUnclaimed = notice.txId.isEmpty() && notice.reason.equals("expired");
         return report.transferId.equals(notice.transferId)
                 && report.txId.equals(isUnclaimed ? notice.transferId : notice.txId)
