@@ -209,6 +209,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F720: The close of a lost window has no audit record](F720-close-of-a-lost-window-not-audited.md)
 - [F721: A drain during a handover gets a final error](F721-drain-refused-during-a-handover.md)
 - [F730: A pacs.004 was rejected because another had just accepted the recall](F730-return-rejected-after-a-competing-accept.md)
+- [F780: A repeated pacs.004 returned its amount twice after a forced recovery](F780-repeated-return-after-forced-recovery.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)

@@ -13,6 +13,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Map;
@@ -100,6 +101,48 @@ class RecallRecoveryTest {
         assertThat(fixture.openRecall("recall").capturedAmount()).isEqualTo(200);
         fixture.assertReturnedAmount(200);
         assertThat(fixture.openRecall("rest").amount()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsOnceIfAPaymentReturnThatLostItsDebitIsRepeated(boolean isRecallLost) {
+        Runnable rollbackOfRecall = cluster.prepareRollback(RECALL_SHARD);
+        fixture.openRecall("recall");
+        Runnable rollbackOfAccept = cluster.prepareRollback(RECALL_SHARD);
+        sendPaymentReturn("R1", 200);
+        recoverCluster(isRecallLost ? rollbackOfRecall : rollbackOfAccept);
+
+        fixture.openRecall("recall");
+        sendPaymentReturn("R1", 200);
+
+        fixture.assertReturnedAmount(200);
+        fixture.openRecall("second");
+        sendPaymentReturn("R1", 200);
+        fixture.assertReturnedAmount(200);
+        sendPaymentReturn("R2", 100);
+        fixture.assertReturnedAmount(300);
+    }
+
+    @Test
+    void returnsOnceIfAPaymentReturnRepairsItsRecall() {
+        fixture.openRecall("recall");
+        cluster.submitRequest(new Withdraw(PAYEE, "cash", AMOUNT));
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        cluster.submitRequest(new Deposit(PAYEE, "funds", AMOUNT));
+        sendPaymentReturn("R1", 200);
+        recoverCluster(rollback);
+
+        cluster.submitRequest(new Deposit(PAYEE, "funds", AMOUNT));
+        sendPaymentReturn("R1", 200);
+
+        fixture.assertReturnedAmount(200);
+    }
+
+    private void sendPaymentReturn(String returnId, long amount) {
+        Map<Field, Object> fields =
+                Map.of(Field.ID, fixture.original.id().toApiString(), Field.KEY, "pacs.004 " + returnId, Field.AMOUNT, amount);
+        assertThat(new TestRouteCall(cluster, fixture.shop, CreateRefund.SPEC, fields).awaitResult())
+                .isInstanceOf(Response.Transfer.class);
     }
 
     private void recoverCluster(Runnable rollback) {

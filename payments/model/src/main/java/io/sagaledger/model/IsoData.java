@@ -29,6 +29,9 @@ public record IsoData(
         byte[] paymentDetails) {
     public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, null, false, new byte[0]);
 
+    /** The {@code returnKey} of a recall whose accept a forced recovery has lost, so that it is unknown whether a pacs.004 was that accept. */
+    public static final String LOST_RETURN_KEY = "lost";
+
     private static final int TYPICAL_IDENTIFIER_BYTES = 64;
 
     public IsoData withoutPaymentDetails() {

@@ -119,8 +119,7 @@ final class RecallLookup implements KeyScope {
                     minTimeMillis,
                     ended -> ended.isRecallOf(request.original())
                             && (returnKey == null
-                                    || returnKey.equals(
-                                            ended.getDetails().attributes().getReturnKey())));
+                                    || request.matchesDecision(ended.getDetails().attributes(), ended.getCapturedAmount())));
             return found == null && openResult != null
                     ? openResult
                     : TransferQueries.showIfVisible(found, caller.principal());

@@ -134,18 +134,9 @@ final class RecallOperations {
         if (refusal != null) {
             return createRefusal(recall, refusal);
         }
-        storeReturnKey(recall, returnKey);
+        recall.storeReturnKey(returnKey);
         engine.continueSaga(recall, StepResult.Progress.DONE);
         return null;
-    }
-
-    /** Records which ISO 20022 message has decided {@code recall}, so that its repetition decides no later one. */
-    static void storeReturnKey(Saga recall, @Nullable String returnKey) {
-        if (returnKey != null) {
-            SagaDetails details = recall.getDetails();
-            IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
-            recall.setDetails(details.withAttributes(details.attributes().withIso(iso.withReturnKey(returnKey))));
-        }
     }
 
     private Response.Problem createRefusal(Saga recall, Reason refusal) {

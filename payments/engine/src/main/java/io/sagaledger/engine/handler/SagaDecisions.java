@@ -82,7 +82,7 @@ final class SagaDecisions {
     ApplyResult rejectHold(Caller caller, RejectHold request) {
         return decideHold(caller, request.id(), _ -> null, _ -> null, saga -> {
             saga.setDecisionReasonCode(request.reasonCode());
-            RecallOperations.storeReturnKey(saga, request.returnKey());
+            saga.storeReturnKey(request.returnKey());
             engine.compensateSaga(saga, Reason.REJECTED);
             return null;
         });

@@ -10,6 +10,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -107,13 +108,14 @@ public final class LostDebits {
 
     /** The credit proves that a recall of this payment was accepted, whichever key it had. */
     private static void skipAccept(Saga recall, long creditedAmount, MachineState state) {
-        recordRecallStep(recall, state);
+        recordLostAccept(recall, state);
         recall.setStep(Step.Name.ACCEPT, state.context.getStamp());
         recall.setCapturedAmount(creditedAmount);
         recall.setStepIndex(recall.getDefinition().getStepIndex(Step.Name.CHECK));
     }
 
-    private static void recordRecallStep(Saga recall, MachineState state) {
+    private static void recordLostAccept(Saga recall, MachineState state) {
+        recall.storeReturnKey(IsoData.LOST_RETURN_KEY);
         if (!recall.hasStep(Step.Name.RECALL)) {
             recall.setStep(Step.Name.RECALL, state.context.getStamp());
         }
@@ -199,7 +201,7 @@ public final class LostDebits {
                     RefundOriginals.createMissingCreditProblem(loss.transfer().id()));
         }
         if (saga.getKind() == TransferKind.RECALL) {
-            recordRecallStep(saga, state);
+            recordLostAccept(saga, state);
         }
         SurvivingCredits.reuseCredit(saga, loss, state.losses, state.context);
         if (saga.request instanceof ReturnRequest refund) {

@@ -1,5 +1,8 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.IsoData;
+import java.util.Objects;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
@@ -274,5 +277,14 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
             }
         }
         return getFirstStep();
+    }
+
+    /** Records which ISO 20022 message has decided this recall, so that its repetition decides no later one. */
+    public void storeReturnKey(@Nullable String returnKey) {
+        if (returnKey != null) {
+            SagaDetails details = getDetails();
+            IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
+            setDetails(details.withAttributes(details.attributes().withIso(iso.withReturnKey(returnKey))));
+        }
     }
 }

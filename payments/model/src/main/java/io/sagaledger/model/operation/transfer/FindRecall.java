@@ -2,9 +2,11 @@ package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
@@ -23,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minTimeMillis archived recalls before this time may be omitted, unless their keys last
  * @param returnKey if not null, the result is the recall that this pacs.004 or camt.029 has decided, or else the open one
+ * @param returnAmount the amount of that pacs.004, or 0
  */
 public record FindRecall(
         int shard,
         TransferId original,
         long minTimeMillis,
-        @Nullable String returnKey) implements Request.ForShard {
+        @Nullable String returnKey,
+        long returnAmount) implements Request.ForShard {
     public static final OperationSpec<FindRecall> SPEC = new OperationSpec<>(
             221,
             FeatureLevel.LEVEL_5,
@@ -41,7 +45,14 @@ public record FindRecall(
             List.of());
 
     public FindRecall(int shard, TransferId original, long minTimeMillis) {
-        this(shard, original, minTimeMillis, null);
+        this(shard, original, minTimeMillis, null, 0);
+    }
+
+    /** Returns whether the message with {@code returnKey} has decided a recall. If its accept was lost, any pacs.004 of its amount counts as that. */
+    public boolean matchesDecision(TransferAttributes attributes, long capturedAmount) {
+        return IsoData.LOST_RETURN_KEY.equals(attributes.getReturnKey())
+                ? returnAmount != 0 && returnAmount == capturedAmount
+                : returnKey != null && returnKey.equals(attributes.getReturnKey());
     }
 
     /** Passes the open or latest recall of the payment {@code originalId} to {@code callback}, or a problem such as {@code transfer_not_found}. */
@@ -70,7 +81,7 @@ public record FindRecall(
             int shard = new Sharding(shardCount).getShard(original.payee());
             long creditMillis = GetRefundTotal.getCreditMillis(original);
             call.submitRequest(
-                    call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis, returnKey), recall -> {
+                    call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis, returnKey, 0), recall -> {
                         if (returnKey != null && Problems.isTransferNotFound(recall)) {
                             call.submitRequest(
                                     call.getPrincipal(), new FindRecall(shard, original.id(), creditMillis), callback);
@@ -97,10 +108,11 @@ public record FindRecall(
         original.writeTo(writer);
         writer.writeVarLong(minTimeMillis);
         writer.writeNullableString(returnKey);
+        writer.writeVarLong(returnAmount);
     }
 
     private static FindRecall readFields(ByteReader reader) {
         return new FindRecall(
-                reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong(), reader.readNullableString());
+                reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong(), reader.readNullableString(), reader.readVarLong());
     }
 }

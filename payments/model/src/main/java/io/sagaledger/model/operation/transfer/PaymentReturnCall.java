@@ -20,22 +20,23 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
                 new Sharding(shardCount).getShard(original.payee()),
                 original.id(),
                 GetRefundTotal.getCreditMillis(original),
-                refund.key());
+                refund.key(),
+                refund.amount());
         call.submitRequest(call.getPrincipal(), read, response -> {
             if (!(response instanceof Response.Transfer recall)) {
                 continueIfNotFound(response, () -> call.submitRequest(refund));
-            } else if (isAcceptedByKey(recall)) {
+            } else if (isAcceptedByMessage(read, recall)) {
                 answerRepetition(recall);
             } else if (recall.state() == TransferState.HELD) {
-                acceptUnlessRefunded(recall);
+                acceptUnlessRefunded(read, recall);
             } else {
                 call.submitRequest(refund);
             }
         });
     }
 
-    private boolean isAcceptedByKey(Response.Transfer recall) {
-        return refund.key().equals(recall.attributes().getReturnKey());
+    private static boolean isAcceptedByMessage(FindRecall read, Response.Transfer recall) {
+        return recall.state() != TransferState.HELD && read.matchesDecision(recall.attributes(), recall.capturedAmount());
     }
 
     private void answerRepetition(Response.Transfer recall) {
@@ -48,22 +49,22 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
                         : recall);
     }
 
-    private void acceptUnlessRefunded(Response.Transfer recall) {
+    private void acceptUnlessRefunded(FindRecall read, Response.Transfer recall) {
         call.submitRequest(call.getPrincipal(), new FindTransfer(refund.account(), refund.key(), true), stored -> {
             if (stored instanceof Response.Transfer) {
                 call.submitRequest(refund);
             } else {
-                continueIfNotFound(stored, () -> acceptRecall(recall));
+                continueIfNotFound(stored, () -> acceptRecall(read, recall));
             }
         });
     }
 
-    private void acceptRecall(Response.Transfer recall) {
+    private void acceptRecall(FindRecall read, Response.Transfer recall) {
         call.submitRequest(
                 call.getPrincipal(), new AcceptHold(recall.id(), refund.amount(), refund.key()), response -> {
                     if (!(response instanceof Response.Transfer decided)) {
                         call.sendView(isAcceptedWithOtherAmount(response) ? RECALL_DECIDED : response);
-                    } else if (isAcceptedByKey(decided)) {
+                    } else if (isAcceptedByMessage(read, decided)) {
                         answerRepetition(decided);
                     } else {
                         // This restarts the call.
