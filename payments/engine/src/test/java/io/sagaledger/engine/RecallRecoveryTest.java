@@ -139,8 +139,8 @@ class RecallRecoveryTest {
     }
 
     private void sendPaymentReturn(String returnId, long amount) {
-        Map<Field, Object> fields =
-                Map.of(Field.ID, fixture.original.id().toApiString(), Field.KEY, "pacs.004 " + returnId, Field.AMOUNT, amount);
+        Map<Field, Object> fields = Map.of(
+                Field.ID, fixture.original.id().toApiString(), Field.KEY, "pacs.004 " + returnId, Field.AMOUNT, amount);
         assertThat(new TestRouteCall(cluster, fixture.shop, CreateRefund.SPEC, fields).awaitResult())
                 .isInstanceOf(Response.Transfer.class);
     }

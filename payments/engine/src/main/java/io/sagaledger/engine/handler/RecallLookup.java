@@ -119,7 +119,8 @@ final class RecallLookup implements KeyScope {
                     minTimeMillis,
                     ended -> ended.isRecallOf(request.original())
                             && (returnKey == null
-                                    || request.matchesDecision(ended.getDetails().attributes(), ended.getCapturedAmount())));
+                                    || request.matchesDecision(
+                                            ended.getDetails().attributes(), ended.getCapturedAmount())));
             return found == null && openResult != null
                     ? openResult
                     : TransferQueries.showIfVisible(found, caller.principal());

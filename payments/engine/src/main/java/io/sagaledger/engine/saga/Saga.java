@@ -1,8 +1,5 @@
 package io.sagaledger.engine.saga;
 
-import io.sagaledger.model.SagaDetails;
-import io.sagaledger.model.IsoData;
-import java.util.Objects;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
@@ -13,10 +10,12 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;

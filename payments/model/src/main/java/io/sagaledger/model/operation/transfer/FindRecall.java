@@ -113,6 +113,10 @@ public record FindRecall(
 
     private static FindRecall readFields(ByteReader reader) {
         return new FindRecall(
-                reader.readVarInt(), TransferId.readFrom(reader), reader.readVarLong(), reader.readNullableString(), reader.readVarLong());
+                reader.readVarInt(),
+                TransferId.readFrom(reader),
+                reader.readVarLong(),
+                reader.readNullableString(),
+                reader.readVarLong());
     }
 }

@@ -36,7 +36,8 @@ record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefun
     }
 
     private static boolean isAcceptedByMessage(FindRecall read, Response.Transfer recall) {
-        return recall.state() != TransferState.HELD && read.matchesDecision(recall.attributes(), recall.capturedAmount());
+        return recall.state() != TransferState.HELD
+                && read.matchesDecision(recall.attributes(), recall.capturedAmount());
     }
 
     private void answerRepetition(Response.Transfer recall) {
