@@ -274,7 +274,7 @@ class PeerTransportTest {
             dialer.sendFrame(ACCEPTOR, lane, 0, payload);
 
             Delivery delivery = deliveries.take();
-            if (payload != PAYLOAD && !dialerHasUdpSocket && Arrays.equals(delivery.payload(), PAYLOAD)) {
+            if (payload.length > PAYLOAD.length && !dialerHasUdpSocket && Arrays.equals(delivery.payload(), PAYLOAD)) {
                 // The first frame is also sent on the interactive connection, because its own is still being dialed.
                 delivery = deliveries.take();
             }
