@@ -268,7 +268,7 @@ Each cell has the values of the same two runs.
 | The generator and the proxy | | | | | | 6.5; 6.6 | |
 
 **The last node** spent 60 and 88 ms in the phases within a site, against the median's 53 and 80, so no single node is the cause.
-The older run's p99 was longest in the commits, and the newer one's in the queues before the workers and before apply. Both slowed down at about the 22nd second; the cause was not traced.
+The older run's p99 was longest in the commits, and the newer one's in the queues before the workers and before apply. Both slowed down at about the 22nd second; [later runs](#the-disk-stalls-about-every-34-s) point to the disk.
 
 ### Other workloads, on `f9897413`
 
@@ -303,6 +303,105 @@ These had 4 M accounts and the same durations, without steal or a violation.
 Two runs of `peak` at 440,000/s for 60 s gave no result, because they reached a timeout of 170 s.
 
 **One worker limits a hot payer.** In a profile at 140,000/s on a busy host, the owner's worker took 4.5 us per transfer: about 2.3 to apply it, 1.1 to admit it, of which 0.55 in the key index, and the rest for lookups and other shards. 500,000/s allows 2 us.
+
+## `7db01542`: why a run of 60 s is slower
+
+These runs had 40 M accounts and the ahead-of-time cache. A script sampled the threads' CPU time and the host's counters every 2 s, and the nodes logged their safepoints.
+
+### The disk stalls about every 34 s
+
+One cluster ran `--rate 360000,420000 --warmup-s 14 --duration-s 64`, on `be21e7fe` with the changes of `7db01542`, and with the [four interval policies](#a-steeper-growth-of-the-cycle) in turn. It had no miss, violation or owner change.
+
+| Offered | p50 / p99 / slowest, ms | Decisions'; reads' p99 | Cores; us | Written, B | Steal; highest I/O wait, cores |
+|---|---|---|---|---|---|
+| 360,000/s | 338 / **556** / 1,017 | 494; 286 | 24.0; 66.6 | 150 | 0.2; 2.0 |
+| 420,000/s | 384 / **898** / 1,590 | 798; 511 | 25.2; 60.3 | 147 | 0.0; 4.7 |
+
+| Phase, ms | 360,000/s: p50, p99 | Node's mean: median, 90%, worst | 420,000/s | Node's mean |
+|---|---|---|---|---|
+| Gateway to worker | 2.9, 31 | 4.4, 4.5, 4.6 | 3.8, 90 | 7.8, 9.2, 9.6 |
+| Forwarding to the owner | 54, 100 | 54, 68, 69 | 57, 125 | 58, 73, 75 |
+| Waiting for the entry | 11, 29 | 12, 12, 12 | 12, 31 | 13, 13, 13 |
+| Commit, at the owner | 91, 155 | 85, 122, 123 | 97, 240 | 95, 133, 134 |
+| Commit, at a follower | 88, 125 | 89, 96, 97 | 95, 247 | 102, 109, 110 |
+| Commit to apply | 2.9, 34 | 4.6, 4.8, 4.9 | 4.5, 110 | 10, 12, 13 |
+| Apply of an entry | 0.4, 4.1 | 0.5, 0.5, 0.5 | 0.4, 4.2 | 0.6, 0.6, 0.6 |
+| Channel hop | 7.7, 30 | 8.4, 8.6, 8.6 | 9.3, 69 | 12, 13, 13 |
+| Response | 3.8, 10 | 3.9, 4.0, 4.0 | 3.8, 11 | 4.0, 4.0, 4.0 |
+| Transfer, times the limit of 170 / 270 ms | 2.0, 2.1 | | 2.3, 3.3 | |
+
+Each cell has the values of the same two intervals.
+
+| Threads per node | Computing, % | Sending or syncing, % | Waiting for the disk, % | For a core, % | Idle, % | us | Allocated B |
+|---|---|---|---|---|---|---|---|
+| 3 for the cycle and the workers | 36; 38 | 1.7; 1.6 | | 12; 12 | 51; 48 | 46; 43 | 6,287; 6,397 |
+| 2 API | 7.3; 7.9 | 1.4; 1.3 | | 5.8; 7.4 | 86; 83 | 7.2; 6.6 | 644; 648 |
+| 1 WAL | 1.3; 1.0 | 2.7; 2.3 | 7.0; 22 | 9.9; 9.2 | 79; 66 | 1.7; 1.2 | 4; 3 |
+| 8 storage | 0.4; 0.5 | 0.2; 0.2 | 0; 0.2 | 0.7; 1.0 | 99; 98 | 1.9; 2.0 | 327; 442 |
+| Collector and compiler | | | | | | 1.4; 0.8 | |
+| The generator and the proxy | | | | | | 6.9; 6.1 | |
+
+| Seconds of that run | I/O wait over 4 s, cores | Written, MB/s | The seconds' highest p99, ms |
+|---|---|---|---|
+| -13 to -5, while the load rose | 2.0 to 2.1 | 150 to 214 | 721, just after it |
+| 29 to 37 | 1.1 to 1.4 | 231 to 236 | 724 |
+| 62 to 70 | 1.4 to 2.3 | 291 to 296 | 946 |
+| 95 to 107 | 1.3 to 2.2 | 276 to 299 | 1,137 |
+| 132 to 141 | 2.0 to 2.4 | 293 to 301 | 1,204 |
+| All others | 0.2 to 0.9 | 233 to 348 | 404 to 528 at 360,000/s; 462 to 579 at 420,000/s |
+
+**Every slow period began with I/O wait, in which the nodes wrote no more than otherwise.** Their storage threads, their collectors and the dirty pages, at 800 to 840 MB, did not change either, and the guest writes back only after 600 s.
+The period matches Linux's default writeback after 30 to 35 s, so the likely cause is the page cache of the host behind the virtual disk, which cannot be seen from the guest. A run of the disk alone has not confirmed that.
+The slow seconds 24 to 25 and 56 to 59 of `6751f730` have the same distance. The slow seconds 25 to 44 of `f9897413` were not reproduced without steal. A run of 10 s mostly falls between two stalls.
+
+The policies repeated every 32 s, so the default one was in force during the later part of most stalls, and may have lengthened them. Three of the four stalls after the warm-up slowed the payments before that switch.
+
+The wrong guesses were checkpoints, merges of the key index and growing filters: the storage threads took 0.3 to 1.2 cores throughout, and the workers' time did not grow in 140 s.
+The nodes do start their concurrent marking at about the same time, but its remark pause of about 25 ms is no longer than the young collection that each node has every 4 s.
+
+Two runs of `7c4bec05` on another host, at 400,000 and 340,000/s, had up to 14 and 17 cores of steal. Both were overloaded and reached a timeout of 230 s during their checks, so they have no result.
+At 340,000/s, 1.3 to 2.5 cores of steal already gave seconds with a p99 of 500 to 700 ms.
+
+**No rate has been shown to meet the headline's conditions.** Rates below 360,000/s were not run without steal.
+
+### A steeper growth of the cycle
+
+The cycle grows from 3 ms at a wait for a core of 10% to 20 ms at 100%. [Fixed cycles](cycle-costs.md#each-change-by-itself) of 10 ms had saved 12% of the CPU time, so three other policies reached 12 ms much earlier. One cluster changed its policy every 8 s, or 7 s for `scheme`.
+Each cell has the mean interval in ms, the nodes' cores without the compilers, and the range of the seconds' p99. Periods with a disk stall or in the overloaded start of `scheme`, which had 34,865 misses, are omitted.
+
+| 12 ms at a wait of | `peak`, 360,000/s | `peak`, 420,000/s | `scheme`, 40,000/s, 2 M accounts |
+|---|---|---|---|
+| 58%, the default | 5.1; 21.0; 404 to 455 | Each period met a stall | 5.0; 20.5; 566 to 619 |
+| 30% | 6.7; 20.6; 428 to 478, and 7.2; 21.6; 456 to 476 | 7.6; 22.3; 468 to 543, and 7.9; 22.8; 466 to 524 | 6.1; 19.9; 540 to 558 |
+| 20% | 7.9; 20.7; 417 to 528, and 8.3; 21.3; 443 to 472 | 9.4; 22.4; 478 to 579, and 8.3; 21.9; 462 to 496 | 8.8; 19.3; 576 to 622, and 7.2; 19.5; 554 to 573 |
+| 15%, from 5% | Each period met a stall | 9.2; 22.0; 470 to 507 | 10.2; 18.8; 572 to 604 |
+
+With 40 M accounts, longer cycles save at most 2% of the CPU time of `peak`, and no latency. The policy is unchanged. The row of 30% may be worth a longer trial with `scheme`.
+
+In the same cluster, two sites ran with `-XX:MaxTenuringThreshold=0`. Their young collections took 22 and 24 ms against 25 to 26, which does not justify promoting every request in flight.
+
+### Fewer lookups in apply
+
+The profile is still flat: apply has 40% of a node's samples, reads 9%, the API 15%, and no Java method more than 1.3%. On a busy host, three of five nodes ran these changes beside two without them, at 100,000/s with 13 M accounts in 20 shards, for 50 s.
+Each figure is a share of a node's samples, in percent.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| A lookup of an account checks the row that its prefetch found, instead of probing again: lookups and prefetch | 6.1, 6.2 | 5.6 to 5.8 | Yes |
+| A saga's working copy keeps its definition | 0.5, 0.6 | 0.1 to 0.2 | Yes |
+| Checkpoint rows are encoded without a branch per column | 1.8, 2.1 | 1.6 to 1.8 | Yes |
+| The capacity checks divide and look up less | 1.6, 1.9 | 1.5 to 1.7 | Yes |
+| The deadline heap reads without notifying snapshots | 0.6, 0.8 | 0.6 to 0.7 | Yes, it is shorter |
+| `RecordTable` remembers its last page | 1.7, 1.7 | 1.5 to 1.6 | No |
+| A UUID's characters are stored as aligned words for its hash | 1.4, 1.4 | 1.2 to 1.3 | No |
+
+**All seven together saved 2% of the workers' time:** 43.3 to 43.8 CPU seconds against 44.2 and 44.7.
+
+### What stands in the way
+
+- **The disk's stalls, for the p99.** Between them, 420,000/s stays at about 500 ms. A stall delays commits by over 100 ms, and the workers then need seconds for the backlog. All five sites share this disk.
+  [Pacing the background writes](write-pacing.md) addressed that, and was removed for its memory.
+- **CPU, for the rate.** 420,000/s takes 60 us, and 600,000/s allows 53 with every core busy. The workers and the cycle take 43 us and allocate 6,400 B. No single change that was found gains more than half a percent.
 
 ## Earlier measurements, on `22602e56`
 
