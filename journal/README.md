@@ -36,6 +36,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [HTTP gateway](gateway.md)
 - [The ISO 20022 codec](iso20022-codec.md)
 - [ISO 20022 routes](iso20022-routes.md)
+- [What ISO 20022, windows and caps cost in `scheme`](iso20022-costs.md)
 - [Event cursors that never skip](event-cursors.md)
 - [One event feed per node](event-feed.md)
 - [Statements by time, and exports](statements-and-exports.md)

@@ -71,7 +71,8 @@ Suspicions from reading the code, or from single observations, by models acting 
 - `haproxy.cfg` shuts a node's sessions down when it fails `/readyz`, which a straggler now does. That would abort open requests, and no test on real nodes asserts the 503.
 - With a flood, a dead site and two throttled nodes of the same shards, nodes lost their quorum repeatedly, and a payroll got 3% of 503 and 7% of 504. The host was overloaded too.
 - In `--flood decisions`, 39% of the flood's own requests timed out in the generator. On a cold cluster, a flood got a steady bank 1 to 9% of 429.
-- Under an overload, `scheme` finished 10,259/s with transaction ids and 18,190/s without, in one run each on a busy host.
+- Under an overload, `scheme` finished 10,259/s with transaction ids and 18,190/s without, in one run each on a busy host. On a starved host, payments [expire without their claim](iso20022-costs.md#overload).
+- With steps of 4 s under an overload, `bench` reported from 10 to 68 busy cores of a host with 32. Its one exported window can be the small one at the end of the load.
 - Since the log of a shard is bounded at 64 MiB, the checkpoints of a shard with 10 M accounts cost an estimated 24 to 160 B per transfer.
 
 ## Barely tested

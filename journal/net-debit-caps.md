@@ -51,7 +51,7 @@ The payments that wait at a half-used cap are those of the smallest banks, whose
 
 ## Cost in `scheme`
 
-The target, a loss of at most 5% of the highest rate, is **not measured**. At c5ad594e, three runs without caps alternated with three of `--caps half-used`, on an idle 32-core host:
+The target, a loss of at most 5% of the highest rate, is [not decided](iso20022-costs.md#windows-and-caps). At c5ad594e, where [only half of the banks got their caps](bugs/F532-iso20022-workload-collapses.md), three runs without caps alternated with three of `--caps half-used`, on an idle 32-core host:
 
     bin/sagaledger bench --workload scheme --nodes-per-site 1 --accounts 500000 --rate 30000 --warmup-s 18 --duration-s 10 --check-fraction 0.002
 

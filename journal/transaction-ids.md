@@ -60,8 +60,8 @@ The only run of `f816c084` at 3,000/s failed the latency target: p50 1,082 ms an
 Worker threads waited for a core 34% of the time, reads had a p99 of 3,154 ms, and the generator lagged too. That indicates
 contention on the host, but the run has no counterpart with keys, so it does not exclude a regression.
 
-**Open:** under overload, ids complete about half as many payments as keys (one run each). The probable cause is that late
-grants trigger the 1 s resolution, which adds reads. This was not profiled; `overdue_claims_total` counts those resolutions.
+**Open:** under overload, ids complete about half as many payments as keys (one run each). The resolution of late grants
+[takes little CPU time, but can outlast the deadline](iso20022-costs.md#overload); `overdue_claims_total` counts those resolutions.
 
 ## Does the check of P16 detect errors?
 

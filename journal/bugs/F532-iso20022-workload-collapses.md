@@ -19,7 +19,7 @@ So its banks had no BIC and its accounts no IBAN, and it paid in JSON.
 
 ## Fix
 
-Since `fe245e9b`, a child inherits every option that is not the first process's own. The same command finishes 20,000 and 30,000/s without a miss or a violation; see [the costs](../iso20022-costs.md).
+Since `fe245e9b`, a child inherits every option that is not the first process's own. With 1,000 banks, one run then finished 20,000 and 30,000/s without a miss or a violation; see [the costs](../iso20022-costs.md).
 
 ## Test
 

@@ -249,3 +249,4 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [T4: Tests that CI skips](T4-tests-that-ci-skips.md)
 - [T5: Tests that failed only sometimes](T5-unstable-tests.md)
 - [T6: Unexplained results of benchmarks and commands](T6-unexplained-benchmark-results.md)
+- [F760: An overload with ISO 20022 finishes half of the capacity](F760-overload-halves-iso20022-goodput.md)
