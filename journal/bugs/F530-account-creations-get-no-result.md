@@ -1,15 +1,17 @@
 # F530: Some account creations get no result for 90 s
 
-Seen once, on [50 machines](../hundred-machines.md#the-target-size). It is open, its cause is unknown, and it has no test.
+Seen in three of four attempts on [50 machines](../hundred-machines.md#the-target-size), whose generators created a billion accounts at about 5 M/s in streamed batches. It is fixed.
 
-28 generators created a billion accounts at about 5 M/s, in streamed batches with the operator's token. At 760 M, 27 of them gave up at about the same time, each on a request that had had no final result for 90 s, although they repeat a request at another site after a 429, 503 or 504.
-All nodes had about as many accounts, so no shard had stopped. The gateways had answered about 500,000 requests with 504, mostly at five nodes.
+## Cause
 
-## Evidence
+A stream that carries most of a shard's writes stays in the fair queue instead of being refused, and had no timeout while its flow advanced. The generators' windows grew while most answers were fast, to about 16 M lines in all.
+Those lines accumulated at the few replicas that were slower than their share: `sagaledger_admission_waiting_requests` stayed above 750,000 on three nodes for over a minute, and reached 7.3 M on one.
 
-- The opening balances added up to the currency's limit. The stuck requests were sent at about 500 M accounts, when the shards had used their initial allowances and began to borrow from `IssuancePool`.
-- The next attempt issued a quarter of the limit, so no shard borrowed, and it finished. It also had a newer build with fewer handovers.
-- Reading `IssuanceAllowance` showed no way for a claim to wait that long. A pending write is logged again at each tick, which can lengthen the queues.
-- Several nodes lost their majority for moments, and one had 4 cores of steal.
+## Fix
 
-A test should create accounts at the highest rate on a few shards, with balances that exhaust the initial allowances.
+A stream's line gets 429 after 30 s in the queue, so its client can use another site (`FairQueueTest.limitsTheWaitOfAStreamThatAdvancesSlowly`). A late answer shrinks the generator's window by the square of its lateness.
+
+## Wrong guess
+
+That the shards waited for issuance allowances, because the first failure came at half of a currency's limit and the next attempt, with less money, passed. It recurred with a quarter of the limit.
+The generators' errors also seemed simultaneous, but each printed its error only when its other threads had finished.

@@ -24,6 +24,9 @@ final class FairQueue {
 
     private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
+    /** Many streams can queue minutes of work at one slow replica. Their clients can then repeat it at another site. */
+    private static final long STREAM_TIMEOUT_NANOS = 30_000_000_000L;
+
     /** The backlog from before an overflow would otherwise take seconds to drain, and lower the throughput meanwhile. */
     private static final long OVERLOADED_TIMEOUT_NANOS = 1_000_000_000;
 
@@ -251,7 +254,8 @@ final class FairQueue {
 
     private long selectTimeoutNanos(Flow flow, long nowNanos) {
         if (canWait(flow)) {
-            return flow.admittedNanos > nowNanos - TIMEOUT_NANOS ? Long.MAX_VALUE : TIMEOUT_NANOS;
+            long advancingTimeoutNanos = flow.source.canWait() ? Long.MAX_VALUE : STREAM_TIMEOUT_NANOS;
+            return flow.admittedNanos > nowNanos - TIMEOUT_NANOS ? advancingTimeoutNanos : TIMEOUT_NANOS;
         }
         return nowNanos < flow.overloadedUntilNanos && flow.getWaitNanos(nowNanos) <= TIMEOUT_NANOS
                 ? OVERLOADED_TIMEOUT_NANOS

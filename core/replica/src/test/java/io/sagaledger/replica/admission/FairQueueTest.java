@@ -214,6 +214,18 @@ class FairQueueTest {
         assertThat(refused).hasSize(expectedRefusalCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"STREAM, 29, 0", "STREAM, 31, 400", "FILE, 31, 0"})
+    void limitsTheWaitOfAStreamThatAdvancesSlowly(RequestSource source, int waitSeconds, int expectedRefusalCount) {
+        addRequests(1, 500, WorkClass.NEW_WRITE, source, 1);
+        nowNanos = waitSeconds * SECOND;
+        admitWeight(1, 100);
+
+        queue.expireRequests(nowNanos);
+
+        assertThat(refused).hasSize(expectedRefusalCount);
+    }
+
     private int admitWeight(int participantId, int writeCount) {
         return admitWeight(row -> row.getParticipantId() == participantId, writeCount);
     }

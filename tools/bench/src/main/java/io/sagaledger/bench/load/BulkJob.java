@@ -95,8 +95,10 @@ public final class BulkJob implements Activity {
 
         @Override
         protected void onResult(Result result, long nowNanos) {
-            int windowChange = nowNanos - getScheduledNanos() < SLOW_ANSWER_NANOS ? 1 : -1;
-            window = Math.clamp((long) window + windowChange, MIN_WINDOW, MAX_WINDOW);
+            // The penalty is quadratic, because the whole window would otherwise accumulate at one slow replica of
+            // hundreds.
+            long lateness = (nowNanos - getScheduledNanos()) / SLOW_ANSWER_NANOS;
+            window = Math.clamp(window + (lateness == 0 ? 1 : -lateness * lateness), MIN_WINDOW, MAX_WINDOW);
             if (result.isUnavailable()) {
                 failJob("request=%s was not answered within %d s: %s"
                         .formatted(getRequest(), OPERATION_TIMEOUT.toSeconds(), result));
