@@ -128,6 +128,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [Threads and peer connections](threads.md)
 - [Where the time goes](time-table.md)
+- [The time of every operation](operation-times.md)
 - [Rows from the gateway to apply](data-path-rows.md)
 - [Two commits instead of three](two-commits.md)
 - [Channels whose cost follows the traffic](channels.md)

@@ -49,7 +49,6 @@ Suspicions from reading the code, or from single observations, by models acting 
 - The Java client checks `retryTimeout` only after a failure, so a retry that waits for the upload window can start after it.
 - At `max_connections`, a running connection is closed if the largest caller's 256 oldest are busy. `ReadPacer` counts TLS handshakes as read time.
 - With four clusters on five cores, two refused approval lines per second expired 6 to 14% of the valid payments; with two clusters none. The tester's endpoint was not ruled out.
-- `GET /v1/losses` takes 5 to 7 s on 60 idle shards.
 - HAProxy's repetitions after 1.1 s may amplify an overload.
 - A node that got SIGTERM under load answered up to 40 requests with 504 within seconds. Three 504s followed 26 to 30 s of waiting on three cores. Neither was traced.
 - `storm` at 12,000/s had 46,539 misses in one of four runs on shared cores.
@@ -64,10 +63,10 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 - The ids of wholly lost windows are used again unless the first close after the recovery names the highest of them.
 - On 600 shards and six cores, a close took 2.7 to 3.8 s and delayed a payment by up to 2 s, and setting 3,000 caps took about a minute.
-- A payout that needs an unavailable shard waited 41 s for its 503.
 
 ## Overload and slow machines
 
+- With 1,024 banks whose endpoints take 1.2 s, one of two overloads at 60,000/s finished only 405/s. One node had shed its shards, and the other four held about 8,200 endpoint connections each, their limit. Posts to every bank failed with "the lines expired before the request was written", although the posting threads were mostly idle. `ConnectionBudget` is the suspect.
 - `haproxy.cfg` shuts a node's sessions down when it fails `/readyz`, which a straggler now does. That would abort open requests, and no test on real nodes asserts the 503.
 - With a flood, a dead site and two throttled nodes of the same shards, nodes lost their quorum repeatedly, and a payroll got 3% of 503 and 7% of 504. The host was overloaded too.
 - In `--flood decisions`, 39% of the flood's own requests timed out in the generator. On a cold cluster, a flood got a steady bank 1 to 9% of 429.
