@@ -66,7 +66,7 @@ Another model, which wrote none of these changes, read them. Nothing had to be r
 | `SampleGenerator` | It omits `txId`, which only `SubmitVerdict` has, and a golden value of its own covers that. |
 | `bench`'s `InstantApprovals` | As strict: it counts the same three types of calls as before recalls. |
 
-## From `7c4bec05` to `4eb58365`
+## From `7c4bec05` to `1081c015`
 
 The same model read the changes of the others. Its own are in [T5](bugs/T5-unstable-tests.md), and are not part of this review.
 
@@ -80,3 +80,4 @@ The same model read the changes of the others. Its own are in [T5](bugs/T5-unsta
 | `bench`'s `FinalCheck` | It repeats the lookup of an unanswered request's saga that is still within its 30 s, and then checks it as before. |
 | `bench`'s `WindowCloser` | Empty windows no longer use up its sample. |
 | `SettlementObservers`, `TestCluster`, `ClusterModel`, the golden bytes | They follow new fields and parameters. No released bytes changed. The simulator does not draw the new export of a closed window, which `WindowFixture` checks. |
+| `verify` | Stricter. It detects `AB08` for a bank that was present at three sites, which narrows the gap [above](#not-restored). Half of its payments by transaction id and of its accepts of recalls are now ISO 20022 messages, with further checks. |

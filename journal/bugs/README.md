@@ -208,6 +208,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F681: Raising a key period below 24 hours makes expired messages valid again](F681-raised-short-key-period-revives-messages.md)
 - [F720: The close of a lost window has no audit record](F720-close-of-a-lost-window-not-audited.md)
 - [F721: A drain during a handover gets a final error](F721-drain-refused-during-a-handover.md)
+- [F722: Two tests can time out on two cores](F722-two-tests-time-out-on-two-cores.md)
 - [F730: A pacs.004 was rejected because another had just accepted the recall](F730-return-rejected-after-a-competing-accept.md)
 - [F780: A repeated pacs.004 returned its amount twice after a forced recovery](F780-repeated-return-after-forced-recovery.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)

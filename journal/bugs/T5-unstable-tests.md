@@ -86,3 +86,19 @@ this cause. The tests now leave the port in `TIME_WAIT`. With a range of 200 por
 
 `PeerTransportTest.deliversUnqueuedLanesWithAndWithoutDatagrams` got its first frame twice, in a run on two cores. Without datagrams, a heartbeat goes on two connections while its own is being dialed,
 and the lane permits duplicates. The test now skips that one duplicate.
+
+## A second run on two cores
+
+The jobs ran in two groups on two cores each, after a build on other cores. The host's other cores had a load average of 50 to 250.
+
+| Group | Commit | Time | Anonymous memory | Failures |
+|---|---|---|---|---|
+| The 24 jobs outside `clients/cli` | `7c4bec05` | 48 min | 2.5 GiB | The duplicate heartbeat |
+| `test-cli`, up to `Level1RestoreTest` | `7c4bec05` | 77 min | 8.1 GiB | The first page of the audit log, and `TutorialTest` |
+| The rest of `test-cli`, and some of its classes again | The fixes above | 25 min | 5.9 GiB | `VerifyCommandTest` |
+
+The run was stopped before `test-distribution` had finished. Two failures are open as [F722](F722-two-tests-time-out-on-two-cores.md).
+
+The property tests without a fixed seed passed with 40 times their tries. Fourteen classes that share a cluster passed in four random orders.
+
+The jobs' order is unchanged. The simulator's job took 557 s with one JVM on two cores, and 593 s with three JVMs at a low priority in a whole run on 32. That run therefore seems to lack CPU time, which no order adds.
