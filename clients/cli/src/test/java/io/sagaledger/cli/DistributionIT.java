@@ -152,7 +152,10 @@ class DistributionIT {
         try {
             runCommand("train");
             // With this mode the JVM exits if it rejects the cache.
-            assertThat(runNode("-XX:AOTMode=on")).doesNotContain("Starting without an ahead-of-time cache");
+            assertThat(runNode("-XX:AOTMode=on -Xlog:aot+codecache+init=info"))
+                    .doesNotContain("Starting without an ahead-of-time cache")
+                    // Cached machine code can have instructions that the node's processor lacks.
+                    .doesNotContain("AOT code entries");
             assertThat(runNode("-XX:AOTMode=on -Xmx40g")).doesNotContain("Starting without an ahead-of-time cache");
 
             runShell(0, """
