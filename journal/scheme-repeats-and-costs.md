@@ -27,6 +27,8 @@ One traced run had 5 x 1 nodes on 16 cores, 200 banks and 5,000/s. The slowest p
 | The largest endpoint has them | 1,130 to 1,390 |
 | The payers have the outcomes | 1,600 to 1,770 |
 
+On the same cores, 5 x 2 nodes at 7,000/s had a slowest of 2,339 ms, while the generator was up to 400 ms behind as its banks reconnected.
+
 At 30,000/s on 5 x 3 nodes of one 32-core host, at `28e3dacc`, **the slowest took 3.7 s, so the bound is still missed.** About 2,200 payments took over 1.9 s, all around the death. The shards had owners after 897 ms, but
 payments that arrived then were first posted up to 2.5 s later, whether their banks pull or not, and the reads' p99 of the whole run was 1.7 s. The host had 28 of 32 cores busy on average. That the failover of half of all
 requests overloads it is an inference from those figures.
@@ -66,6 +68,27 @@ Together a payment cost the nodes 385 and then 365 us, which is within the noise
 
 **Wrong guesses:** that fewer acknowledgements would shrink the HTTP/1.1 writes, whose share went from 6.2 to 6.7% together with the shorter interval; and that the event feed, the lines to the relays or the pages of entries were large items. Each takes 2 to 4%.
 
+## One host, at `1081c015`
+
+One run on 5 x 3 nodes of an idle 32-core host, with at most 0.1 cores of steal, no miss and no violation. The build also has other changes than those of this page.
+
+    bin/sagaledger bench --workload scheme --accounts 2000000 --check-fraction 0.002 --rate 20000,30000,45000,60000 --warmup-s 11 --duration-s 10
+
+| Per second | 20,000 | 30,000 | 45,000 | 60,000 |
+|---|---|---|---|---|
+| p50 / p99, ms; the network's limit is 260 / 362 | 363 / 514 | 377 / 524 | 469 / 649 | 722 / 1,254 |
+| p99 of the earlier build, on another such host | | 530 | 597 | 1,008 |
+| p99 of the events; of the generator's lag | 383; 12 | 385; 11 | 518; 24 | 2,242; 111 |
+| Cores; us per payment | 25.1; 1,249 | 25.8; 868 | 27.9; 616 | 29.7; 501 |
+| Of which the cycle and the workers; the API; the generator | 420; 277; 224 | 322; 197; 137 | 239; 142; 95 | 193; 110; 76 |
+| The cycle and the workers: computing; waiting for a core, % | 17; 7 | 20; 8 | 22; 18 | 24; 27 |
+| Wait for an entry; channel hop, mean in ms | 5; 4 | 6; 4 | 10; 7 | 14; 13 |
+
+**No rate met the p99 of 500 ms, and these changes show no gain on one host.** The two higher rates were slower than before. The builds did not alternate, so the cause is unknown; the API's shorter interval is a suspect.
+At `28e3dacc`, a run at 80,000/s finished 55,000 to 59,000/s with the generator 1 to 4 s behind, and was stopped before its checks. 100,000/s was not run.
+
+At 15,000/s, with `--fault 2:kill:s1 --fault 8:restart:s1 --fault 21:silence=15:b1`, the slowest unaffected payment took **1,940 ms** at the site's death, less than 1.9 s at its return, and 2,404 ms during the silence. Ten took over 1.9 s then, and at most three over 2 s. None was a miss.
+
 ## What stands in the way
 
 | Part | % of the nodes' CPU time | Why it stays |
@@ -76,5 +99,5 @@ Together a payment cost the nodes 385 and then 365 us, which is within the noise
 | Other work of the workers and the cycle | 19 | |
 | Posts and the relay; history reads; the collector | 6; 4; 4 | |
 
-100,000/s leaves 300 us for the nodes and the generator together, and the network alone takes 400 ms of the p99. A busy host lengthens its cycles, so the last 100 ms and the CPU time are one budget.
+100,000/s leaves 300 us for the nodes and the generator together, and the network alone takes 360 to 400 ms of the p99. A busy host lengthens its cycles, so the remaining time and the CPU time are one budget.
 The same code costs 279 us on 50 machines at 600,000/s, where a shard's entries are larger. [Owners in the central sites](hop-latency.md#owners-in-the-three-central-sites) would remove about 65 ms, and were rejected for other reasons.
