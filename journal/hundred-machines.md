@@ -138,3 +138,54 @@ Afterwards all nodes were killed, and started with an empty page cache and no ah
 5. What limits `scheme` between 200,000 and 600,000/s in this shape, and does it survive the death of a site and a machine at that rate with a billion accounts? How long do a deep audit, a rebuild and the backup of a node's shards take there?
    The rates need the 400 cores, and the accounts need the heaps. A short run with few accounts finds the rate first.
 6. Why did the largest bank's payments wait for seconds in its own site at 600,000/s, and which collector settings suit such a node? 5 x 2 machines at 120,000/s have the same load per node and shard, which one shared host cannot give.
+
+Each node had a volume of 22 GB, five workers and a heap of 16 GiB. The machines' memory is backed on its first use, which took up to 8 s per GB, so later runs pre-touched the heaps.
+
+#### The rate, with 20 M accounts
+
+`7c4bec05` with its ahead-of-time cache, 20 generators and no fault. Each rate ran for 15 s after 15 s, and there was no violation.
+
+| Offered per s | Finished | p50; p99 at the generators, ms | Misses | us in the nodes | A node's cores | Steal, cores | Cycle and workers: running; waiting for a core; idle |
+|---|---|---|---|---|---|---|---|
+| 300,000 | 297,000 | 580 to 890; 1,700 to 4,800 | 0 | 413 | 2.3, 3.1, 3.6 | 0.5, 2.4, 3.5 | 19; 9; 72% |
+| 450,000 | 386,000 | 780 to 7,000; misses | 224,000 | 332 | 2.9, 4.0, 4.8 | 0.3, 2.0, 4.5 | 23; 11; 66% |
+| 600,000 | 617,000, with the backlog | 830 to 1,130; 10,000 to 12,500 | 76,000 | 279 | 3.2, 4.5, 5.0 | 0.2, 1.2, 3.3 | 28; 17; 55% |
+
+So the cores suffice for 600,000/s, and the tail did not come from a lack of them:
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Most misses were payments that expired at two banks | Their two generators had over 4 cores of steal, and fell 8 s behind | The generators' heaps are pre-touched |
+| Every node paused for about 7% of the time | The young generation grew to 6 GB, and pauses took 101 ms at the median and 253 at p99 | A pause goal of 30 ms: about 30 ms at the median |
+| The largest bank's pages took 4 s, or got 429 after 10 s | By calculation it needs 2,200 records per second from each replica of its site, which ran 64 per round trip | 512 at a time |
+| Its events were up to 20 s late | They shared that queue | [A queue of their own](scheme-repeats-and-costs.md) |
+| A fifth of all payments waited over 3 s before their first step | Only in that bank's site, whose gateways' mean was 0.75 s longer | See below |
+
+#### The write window, on 5 x 2 machines
+
+These runs had 20 shards, 600 banks and 120,000/s, and logged each replica's window. They are single runs on machines whose steal varied from 0 to 2 cores.
+
+| Admission | p99 at the four generators | Misses | Writes that counted as beside a flood, on the busiest nodes |
+|---|---|---|---|
+| Unchanged | 20 to 24 s | 9,000 | Up to 30% |
+| No bank counts as a flood | 3.4 to 7.4 s | 550 | |
+| That, and targets that are 150 ms higher | 2.7 to 4.6 s | 0 | |
+
+The largest bank submits its own verdicts, and banks with endpoints do not, so it had 1.2 times the writes of all others. Any burst passed the factor of 1.4, and the window then aimed at a delay of 25 ms, which is less than the nodes' own batching adds.
+A payment and a decision now count once. The higher targets were not kept, because the gain is within the variation, and they delay the first 429 of a real overload.
+
+The busiest site's nodes used 5 cores and the tunnel 1.5, so **600,000/s leaves those machines no room for steal.** A last run had 100 M accounts per node, and one of them had 3.5 cores of steal. Both nodes of that site then lagged and stopped serving,
+the second just after a profiler was attached. Another site was stopped as well, and 10% of the payments missed, without a violation. A node that had been away for 30 s needed snapshots, and was ready after 54 s.
+
+| Wrong guess | What happened |
+|---|---|
+| Frequent short stalls shrink a window faster than it grows | The model showed no queue under such stalls. Shrinking only after 360 ms of delay broke three of its bounds, and was not committed. |
+| A decision can count as half of a write | The model then missed floods of decisions. |
+| 5 x 2 machines with all 3,000 banks are a fifth of the target | Each node then has five times the connections. That run, on cold JVMs, collapsed. Its 422 violations were sagas that had started just before their lookup, after their clients had given up; the check now lets them finish. |
+
+#### A billion accounts
+
+| Attempt | Result |
+|---|---|
+| 1, 2 | The creation failed with [F530](bugs/F530-account-creations-get-no-result.md), which these runs explained. |
+| 3 | At 540 M accounts, 13 nodes crashed with [F700](bugs/F700-cache-has-code-of-another-processor.md). |
