@@ -189,3 +189,31 @@ the second just after a profiler was attached. Another site was stopped as well,
 |---|---|
 | 1, 2 | The creation failed with [F530](bugs/F530-account-creations-get-no-result.md), which these runs explained. |
 | 3 | At 540 M accounts, 13 nodes crashed with [F700](bugs/F700-cache-has-code-of-another-processor.md). |
+| 4 | All accounts in 425 s, and the load below |
+
+**A billion accounts and 3,000 banks ran at 400,000 payments/s through the death and return of a site and one more machine, with 12,337 misses among 80 M requests. 600,000/s overloaded the busiest site.**
+
+The build was `bfb4b9d5`, with the options that fix F700, and 20 generators. This pool's processors lacked AVX-512, unlike those of the runs above. The nodes of s2 were stopped with SIGSTOP, and killed before their restart.
+**The cluster was given back during the final checks,** so these figures are sums and medians of the generators' progress lines, there is no time table, and the misses have no causes or sites. They include reads.
+
+| Seconds | Offered per s | State | Finished per s | Median second's p50; p99, ms | Misses |
+|---|---|---|---|---|---|
+| 0 to 15 | 400,000 | No fault | 398,000 | 658; 1,834 | 0 |
+| 15 to 25 | | s2 is dead | 397,000 | 803; 2,120 | 159, all in the last second |
+| 25 to 41 | | s4n3 is dead too | 402,000 | 765; 1,327 | 1,121, all in three seconds |
+| 41 to 100 | | Both have restarted, and catch up | 399,000 | 821; over 3 s | 11,057 |
+| 125 to 150 | 600,000 | Three nodes of s2 still catch up | 504,000 | 1,699; over 3 s | 1.4 M |
+| 150 to 225 | | The generators fall up to 27 s behind, and two run out of descriptors | 405,000 | Over 3 s | 10 M |
+
+| Median machine, 90th percentile, worst | A node's cores | In s1 | Steal, cores |
+|---|---|---|---|
+| 400,000/s without a fault | 3.1, 4.0, 4.6 | 4.0, 4.5, 4.6 | 0.2, 1.1, 4.8 |
+| 600,000/s | 4.2, 5.1, 5.5 | 5.1, 5.3, 5.5 | 0.2, 0.6, 2.7 |
+
+- **What limits it** is the CPU time of the site that gets half of the requests. With the tunnel, its machines had one idle core. Seven of its ten nodes counted as stragglers, and their clients then overloaded the next site.
+- **The return costs more than the death.** Every restarted node needed snapshots, because a log holds about 30 s at this rate. Eight were ready after 48 to 73 s, and three only after 151 to 240 s, in the overload.
+- Collector pauses took 26 ms at the median, 45 at p99 and 53 at most, and 2.9% of the time. No node crashed in 1,675 concurrent markings.
+- The checks during the load found no violation. One generator finished its checks of keys, balances and the deep audit, with the two violations of [F701](bugs/F701-abandoned-payments-start-minutes-later.md).
+- The rebuild of a wiped node and the backup of a node's shards were **not measured** at this size; [one host](large-shards.md) has them for a node's share.
+
+The mistake of the plan was to put the overload into the same run as the rate that could pass. Reading back its ten million misses took longer than the time that remained.

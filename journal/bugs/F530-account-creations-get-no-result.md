@@ -1,6 +1,6 @@
 # F530: Some account creations get no result for 90 s
 
-Seen in three of four attempts on [50 machines](../hundred-machines.md#the-target-size), whose generators created a billion accounts at about 5 M/s in streamed batches. It is fixed.
+Seen in three attempts on [50 machines](../hundred-machines.md#the-target-size), whose generators created a billion accounts at about 5 M/s in streamed batches. It is fixed.
 
 ## Cause
 
@@ -9,7 +9,8 @@ Those lines accumulated at the few replicas that were slower than their share: `
 
 ## Fix
 
-A stream's line gets 429 after 30 s in the queue, so its client can use another site (`FairQueueTest.limitsTheWaitOfAStreamThatAdvancesSlowly`). A late answer shrinks the generator's window by the square of its lateness.
+A stream's line gets 429 after 30 s in the queue, so its client can use another site (`FairQueueTest.limitsTheWaitOfAFlowThatAdvancesSlowly`). A late answer shrinks the generator's window by the square of its lateness.
+The next two attempts had no such failure, but created only 2.3 M accounts per second, on slower processors. The generator's part in that loss was not measured.
 
 ## Wrong guess
 

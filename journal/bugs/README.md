@@ -207,6 +207,7 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F680: A longer key period made old ISO 20022 messages valid again](F680-longer-key-period-revives-messages.md)
 - [F681: Raising a key period below 24 hours makes expired messages valid again](F681-raised-short-key-period-revives-messages.md)
 - [F700: Nodes crash when their cache was made on another processor](F700-cache-has-code-of-another-processor.md)
+- [F701: Abandoned payments start minutes later](F701-abandoned-payments-start-minutes-later.md)
 - [F720: The close of a lost window has no audit record](F720-close-of-a-lost-window-not-audited.md)
 - [F721: A drain during a handover gets a final error](F721-drain-refused-during-a-handover.md)
 - [F722: Two tests can time out on two cores](F722-two-tests-time-out-on-two-cores.md)

@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class Benchmark {
     private static final Duration EVENT_CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
+    /** A write can wait 30 s for admission and 8 s for its commit. It would change balances after the lookup of its key had found nothing. */
+    private static final Duration ABANDONED_REQUEST_LIFETIME = Duration.ofSeconds(38);
+
     private final BenchOptions options;
     private final Scenario scenario;
     private final TargetCluster cluster;
@@ -286,6 +289,10 @@ final class Benchmark {
                 new LedgerChecker(balances, scenario.getFees(), violationLog),
                 deadlines,
                 options.checkFraction);
+        if (environment.missCauses().getCounts().containsKey(MissCauses.TIMEOUT)) {
+            stages.startStage("drain", "Waiting for the abandoned requests");
+            Thread.sleep(ABANDONED_REQUEST_LIFETIME);
+        }
         try {
             stages.startStage("check_keys", "Checking the keys");
             check.checkKeys(

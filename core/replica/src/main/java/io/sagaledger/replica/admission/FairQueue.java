@@ -24,8 +24,11 @@ final class FairQueue {
 
     private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
-    /** Many streams can queue minutes of work at one slow replica. Their clients can then repeat it at another site. */
-    private static final long STREAM_TIMEOUT_NANOS = 30_000_000_000L;
+    /**
+     * Many batches can queue minutes of work at one slow replica, and their clients may have left by then. The gateway repeats the refused
+     * line of a batch with a declared length while that is open.
+     */
+    private static final long ADVANCING_TIMEOUT_NANOS = 30_000_000_000L;
 
     /** The backlog from before an overflow would otherwise take seconds to drain, and lower the throughput meanwhile. */
     private static final long OVERLOADED_TIMEOUT_NANOS = 1_000_000_000;
@@ -163,7 +166,7 @@ final class FairQueue {
     }
 
     /**
-     * Copies {@code request} into the queue, or refuses it. A request whose source can wait is refused only once its flow has stalled.
+     * Copies {@code request} into the queue, or refuses it. A request whose source can wait is refused only by a timeout.
      *
      * @param surgeLimit the total weight above which its flow overflows if that is among the longest and not yet overloaded
      */
@@ -254,8 +257,7 @@ final class FairQueue {
 
     private long selectTimeoutNanos(Flow flow, long nowNanos) {
         if (canWait(flow)) {
-            long advancingTimeoutNanos = flow.source.canWait() ? Long.MAX_VALUE : STREAM_TIMEOUT_NANOS;
-            return flow.admittedNanos > nowNanos - TIMEOUT_NANOS ? advancingTimeoutNanos : TIMEOUT_NANOS;
+            return flow.admittedNanos > nowNanos - TIMEOUT_NANOS ? ADVANCING_TIMEOUT_NANOS : TIMEOUT_NANOS;
         }
         return nowNanos < flow.overloadedUntilNanos && flow.getWaitNanos(nowNanos) <= TIMEOUT_NANOS
                 ? OVERLOADED_TIMEOUT_NANOS

@@ -215,8 +215,8 @@ class FairQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"STREAM, 29, 0", "STREAM, 31, 400", "FILE, 31, 0"})
-    void limitsTheWaitOfAStreamThatAdvancesSlowly(RequestSource source, int waitSeconds, int expectedRefusalCount) {
+    @CsvSource({"STREAM, 29, 0", "STREAM, 31, 400", "SMALL_BATCH, 29, 0", "SMALL_BATCH, 31, 400", "FILE, 29, 0", "FILE, 31, 400"})
+    void limitsTheWaitOfAFlowThatAdvancesSlowly(RequestSource source, int waitSeconds, int expectedRefusalCount) {
         addRequests(1, 500, WorkClass.NEW_WRITE, source, 1);
         nowNanos = waitSeconds * SECOND;
         admitWeight(1, 100);

@@ -5,6 +5,7 @@ import io.sagaledger.bench.client.Operation;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
+import io.sagaledger.bench.metrics.MissCauses;
 
 /** An operation of the load. It counts as a miss if the cluster refuses it or does not answer. */
 public abstract class MeasuredOperation extends Operation {
@@ -30,7 +31,7 @@ public abstract class MeasuredOperation extends Operation {
     @Override
     protected final void onResult(Result result, long nowNanos) {
         if (result.isUnavailable()) {
-            recordMiss(result.code.isEmpty() ? "timeout" : result.code);
+            recordMiss(result.code.isEmpty() ? MissCauses.TIMEOUT : result.code);
             onUnavailable(nowNanos);
         } else {
             onAnswer(result, nowNanos);

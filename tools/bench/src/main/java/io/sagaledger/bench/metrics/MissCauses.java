@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts misses by error code or compensation reason. Thread-safe. */
 public final class MissCauses {
+    /** The client has abandoned the request without an answer. */
+    public static final String TIMEOUT = "timeout";
+
     private final Map<String, LongAdder> countsByCause = new ConcurrentHashMap<>();
 
     public void addMiss(String cause) {
