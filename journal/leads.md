@@ -66,7 +66,6 @@ Suspicions from reading the code, or from single observations, by models acting 
 
 ## Overload and slow machines
 
-- With 1,024 banks whose endpoints take 1.2 s, one of two overloads at 60,000/s finished only 405/s. One node had shed its shards, and the other four held about 8,200 endpoint connections each, their limit. Posts to every bank failed with "the lines expired before the request was written", although the posting threads were mostly idle. `ConnectionBudget` is the suspect.
 - `haproxy.cfg` shuts a node's sessions down when it fails `/readyz`, which a straggler now does. That would abort open requests, and no test on real nodes asserts the 503.
 - With a flood, a dead site and two throttled nodes of the same shards, nodes lost their quorum repeatedly, and a payroll got 3% of 503 and 7% of 504. The host was overloaded too.
 - In `--flood decisions`, 39% of the flood's own requests timed out in the generator. On a cold cluster, a flood got a steady bank 1 to 9% of 429.

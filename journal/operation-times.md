@@ -147,4 +147,4 @@ The page was measured before d8ae2a95 raised the limit on a bank's concurrent re
 In a later run, a test suite shared the cores, the nodes got 2.7 to 3.6 of them, and the load that fills the history collapsed, so it measured no page.
 
 In the run with 49,400/s the cores were 89% busy and 5% stolen, and both workers of the profiled node never parked. At 30,000/s no payment failed with immediate endpoints and 118 of 300,000 got 429 with slow ones, but p50 was 2.4 and 4.8 s.
-The run with 405/s is [unexplained](leads.md#overload-and-slow-machines).
+The run with 405/s is [unexplained](bugs/F770-endpoint-connections-run-out.md).

@@ -253,3 +253,4 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [T5: Tests that failed only sometimes](T5-unstable-tests.md)
 - [T6: Unexplained results of benchmarks and commands](T6-unexplained-benchmark-results.md)
 - [F760: An overload with ISO 20022 finishes half of the capacity](F760-overload-halves-iso20022-goodput.md)
+- [F770: Payments nearly stop once the endpoints' connections run out](F770-endpoint-connections-run-out.md)
