@@ -102,3 +102,13 @@ The run was stopped before `test-distribution` had finished. Two failures are op
 The property tests without a fixed seed passed with 40 times their tries. Fourteen classes that share a cluster passed in four random orders.
 
 The jobs' order is unchanged. The simulator's job took 557 s with one JVM on two cores, and 593 s with three JVMs at a low priority in a whole run on 32. That run therefore seems to lack CPU time, which no order adds.
+
+## With 55% of CPU steal
+
+The whole suite ran on `e203d688` while the hypervisor took 54 to 56% of the host's CPU time, at a load average of 170. Its jobs took two to three times as long as without steal. The tests are unchanged.
+
+| Test | Failure |
+|---|---|
+| `StaleUpdateTest.refusesStaleUpdatesWhileTheAcceptQueueDrainsSlowly` | Its first update got the 503 for a paused node, which any stall of 0.4 s causes. |
+| `BackupRepairTest.uploadsABaseIfNoLogObjectOfAShardIsReadable` | It timed out after 200 s. |
+| `DescriptorLimitTest.servesWhileIdleConnectionsExceedTheDescriptorLimit` | The node was not ready at its one probe, after 83 s. |

@@ -215,7 +215,14 @@ class FairQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"STREAM, 29, 0", "STREAM, 31, 400", "SMALL_BATCH, 29, 0", "SMALL_BATCH, 31, 400", "FILE, 29, 0", "FILE, 31, 400"})
+    @CsvSource({
+        "STREAM, 29, 0",
+        "STREAM, 31, 400",
+        "SMALL_BATCH, 29, 0",
+        "SMALL_BATCH, 31, 400",
+        "FILE, 29, 0",
+        "FILE, 31, 400"
+    })
     void limitsTheWaitOfAFlowThatAdvancesSlowly(RequestSource source, int waitSeconds, int expectedRefusalCount) {
         addRequests(1, 500, WorkClass.NEW_WRITE, source, 1);
         nowNanos = waitSeconds * SECOND;
