@@ -43,6 +43,20 @@ from the client's record or had no steps, and **which of the two is unknown**.
 
 The runs show one weakness of `bench`: an overload that silences `/v1/status` counts as a loss of the majority, which restarts the 30 s. Such a run fails for its outage, but lists no late saga. They do not explain the earlier counts.
 
+## Overloads of 0.5.0
+
+Each had five nodes, and every violation was read.
+
+| `bench --workload` | Build, cores | Finished per second | No majority reported | Keys read | Violations |
+|---|---|---|---|---|---|
+| `transfers --rate 150000 --check-fraction 0.01`, 600 shards | `7c4bec05`, 10 | 25,226, with 129 owner changes | 0 | 2,726,983 | 0 |
+| `peak --rate 150000 --retry-storm 2 --follow-events --tls`, 20 shards | `7c4bec05`, 8 | 11,429 | 0 | 3,862,504, which is all | 0 |
+| `peak --rate 120000 --tls`, 20 shards, with the power loss | With [F780](F780-repeated-return-after-forced-recovery.md)'s fix, 8 | 5,371; 1.3 M requests timed out | 20.6 s | 4,278,752, which is all | 0 |
+
+An overloaded `scheme` on separate machines, on `7c4bec05` and without a fault, had 422 violations of one kind: `lookup of request=CreateSaga[mode=WAIT_TERMINAL, ...]: expected a terminal state, got state=APPROVING`, and no late saga.
+A request that its client has given up can leave its queue just before the final lookup, which then finds a saga that is seconds old. Since `d091342e`, `bench` repeats such a lookup until 30 s after the saga's first step.
+The one message that was kept of the ten above starts alike, and a false alarm of this kind needs an overload, as the unread runs had. That makes it a candidate for them, but no proof.
+
 ## Open
 
 | Earlier count | State |
