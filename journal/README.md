@@ -168,6 +168,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [Checking the corrected payment rules](payment-rule-checks.md)
 - [Checking transaction ids, aliases, recalls and ISO 20022](scheme-feature-checks.md)
 - [Independent promise check](promise-check.md)
+- [Independent promise check of 0.5.0](promise-check-5.md)
 - [Checks of backpressure, stragglers and restarts](backpressure-checks.md)
 - [Load generator](load-generator.md)
 - [The `scheme` workload, and where the product breaks under it](scheme-workload.md)

@@ -213,6 +213,8 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F722: Two tests can time out on two cores](F722-two-tests-time-out-on-two-cores.md)
 - [F730: A pacs.004 was rejected because another had just accepted the recall](F730-return-rejected-after-a-competing-accept.md)
 - [F780: A repeated pacs.004 returned its amount twice after a forced recovery](F780-repeated-return-after-forced-recovery.md)
+- [F781: A resumed event stream is over 9 s late on a saturated host](F781-late-events-on-a-saturated-host.md)
+- [F782: Payments expired in large numbers when a site was paused during a cold start](F782-payments-expire-after-an-early-pause.md)
 - [K1: Violations that nobody read](K1-unread-violations.md)
 - [K2: A keyed restriction at a full disk share is applied twice](K2-restriction-without-key.md)
 - [K3: An update that is delayed before a node reads it overwrites a later freeze](K3-delayed-update-overwrites-freeze.md)
