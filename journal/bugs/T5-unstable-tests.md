@@ -105,10 +105,11 @@ The jobs' order is unchanged. The simulator's job took 557 s with one JVM on two
 
 ## With 55% of CPU steal
 
-The whole suite ran on `e203d688` while the hypervisor took 54 to 56% of the host's CPU time, at a load average of 170. Its jobs took two to three times as long as without steal. The tests are unchanged.
+The whole suite ran on `e203d688` while the hypervisor took 54 to 56% of the host's CPU time, at a load average of 170. Its jobs took two to three times as long as without steal. The tests are unchanged, and `bin/test` now starts fewer jobs by the share of steal that it measured during its build.
 
 | Test | Failure |
 |---|---|
 | `StaleUpdateTest.refusesStaleUpdatesWhileTheAcceptQueueDrainsSlowly` | Its first update got the 503 for a paused node, which any stall of 0.4 s causes. |
+| `TutorialTest` | Its first script timed out. |
 | `BackupRepairTest.uploadsABaseIfNoLogObjectOfAShardIsReadable` | It timed out after 200 s. |
 | `DescriptorLimitTest.servesWhileIdleConnectionsExceedTheDescriptorLimit` | The node was not ready at its one probe, after 83 s. |
