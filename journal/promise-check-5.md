@@ -57,6 +57,7 @@ These are single runs of `e203d688` that read back 0.2% of the keys. None had a 
 | `zombie`, 72,000/s, 8 M | 50,394 fenced decisions and 66,610 stale verdicts. No miss. The cut-off site refused transfers after 2.7 s. | 8.7 |
 | `hot-payee`, 500,000/s, 4 M | p50 428 ms, p99 644 ms. No miss. | 5.1 |
 | `hot-payer`, 250,000/s, 4 M | 164,143/s finished, and the rest was refused. | 4.2 |
+| The same, repeated because of that steal | 226,737/s finished, with a p50 of 456 ms, and the rest was refused. An earlier build had finished all. | 0.2 |
 
 ## Forced recoveries
 
