@@ -61,7 +61,7 @@ Shares of the nodes' CPU time or allocation, from one profile before and one aft
 | A history block's successor has the size of its predecessor's records. | Allocation: 10.0; 8.3% |
 | The generator acknowledges after 50 ms, like the Java client. This saves real banks nothing. | Acknowledgements per payment: 0.19; 0.08 |
 | A read by key stops at its newest match. | No change with a history of one minute. The probes of older runs took 1.2% on machines. |
-| The API threads' interval follows the requests of the last 350 ms, instead of all that wait for a bank. | Not measured alone. By calculation it falls from 7.6 to 4 ms in the busiest site at 30,000/s. |
+| The API threads' interval follows the requests of the last 350 ms, instead of all that wait for a bank. **Built in `aa20d2d9` and removed.** | By calculation it fell from 7.6 to 4 ms in the busiest site at 30,000/s, but [the p99 rose](#the-apis-interval). |
 | Notices are prefetched before their removal. **Built in `ee558348` and removed.** | 2.9; 2.8% |
 
 Together a payment cost the nodes 385 and then 365 us, which is within the noise of that host. Its allocation stayed at 76 kB, and the generator's cost at 105 us.
@@ -88,6 +88,19 @@ One run on 5 x 3 nodes of an idle 32-core host, with at most 0.1 cores of steal,
 At `28e3dacc`, a run at 80,000/s finished 55,000 to 59,000/s with the generator 1 to 4 s behind, and was stopped before its checks. 100,000/s was not run.
 
 At 15,000/s, with `--fault 2:kill:s1 --fault 8:restart:s1 --fault 21:silence=15:b1`, the slowest unaffected payment took **1,940 ms** at the site's death, less than 1.9 s at its return, and 2,404 ms during the silence. Ten took over 1.9 s then, and at most three over 2 s. None was a miss.
+
+## The API's interval
+
+`b2296278` ran three times with and without `aa20d2d9`, alternately, on an idle 32-core host. No run had a miss or a violation, and only the last had over 0.1 cores of steal.
+
+    bin/sagaledger bench --workload scheme --accounts 500000 --check-fraction 0.002 --rate 30000,45000 --warmup-s 14 --duration-s 10
+
+| The interval follows | p50 / p99 at 30,000/s, ms | At 45,000/s | us per payment there |
+|---|---|---|---|
+| The open requests | 382 / 529, 368 / 512, 364 / 503 | 416 / 583, 415 / 579, 420 / 594 | 588, 581, 595 |
+| The recent requests | 380 / 540, 395 / 553, 386 / 552 | 419 / 584, 421 / 592, 623 / 1,008 | 585, 584, 610 |
+
+The shorter interval was slower in every pair at 30,000/s, so it was removed. The wrong guess was that a shorter wait at the API is free on a host whose threads already wait for cores.
 
 ## What stands in the way
 

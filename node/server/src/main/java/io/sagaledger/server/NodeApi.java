@@ -11,7 +11,6 @@ import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.console.ConsoleRoutes;
-import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.placement.ClusterRoutes;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
@@ -47,7 +46,6 @@ final class NodeApi {
     /** Starts and returns the gateway, whose channels close with {@code apiLoops}. */
     Gateway startGateway() throws IOException {
         apiLoops.forEach(loop -> context.watchdog.addEventLoop("api", loop));
-        threads.scheduleTask(RequestDispatcher.DECAY_INTERVAL, context.requests::decayRecentRequests);
         TlsReloader tls = context.tls;
         NodeAddress self = config.self();
         InetSocketAddress address = new InetSocketAddress(self.listenHost(), self.apiPort());

@@ -13,7 +13,6 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.routing.ClientSink;
 import io.sagaledger.server.thread.Actor;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,9 +23,6 @@ import java.util.stream.Stream;
 
 /** Queues requests for the worker of their shard, and holds the newest settings that the node has seen. Thread-safe. */
 public final class RequestDispatcher {
-    public static final Duration DECAY_INTERVAL = Duration.ofMillis(100);
-
-    private static final int DECAY_DIVISOR = 4;
     private static final int ESTIMATED_REQUEST_BYTES = 512;
     private static final long MAX_QUEUED_BYTES = 32L << 20;
 
@@ -52,9 +48,6 @@ public final class RequestDispatcher {
 
     /** The requests of API threads, from the flush of their batch until their response is delivered. */
     private final AtomicInteger openRequestCount = new AtomicInteger();
-
-    /** The requests of about the last 350 ms, which is as long as one stays open unless it waits for a bank. */
-    private final AtomicInteger recentRequestCount = new AtomicInteger();
 
     private volatile Settings settings = Settings.EMPTY;
     private volatile boolean stopping;
@@ -123,18 +116,13 @@ public final class RequestDispatcher {
 
     /** Returns the least time between two cycles of an API thread. Requests and responses of that time share their system calls. */
     public long getApiPollIntervalNanos() {
-        int requestCount = Math.min(openRequestCount.get(), recentRequestCount.get());
+        int requestCount = openRequestCount.get();
         return Math.min(
                 POLL_INTERVAL_NANOS_PER_REQUEST * requestCount,
                 Math.clamp(
                         BUSY_POLL_INTERVAL_NANOS_PER_REQUEST * requestCount,
                         BUSY_POLL_INTERVAL_NANOS,
                         MAX_POLL_INTERVAL_NANOS));
-    }
-
-    /** Must be called every {@link #DECAY_INTERVAL}. */
-    public void decayRecentRequests() {
-        recentRequestCount.updateAndGet(count -> count - Math.ceilDiv(count, DECAY_DIVISOR));
     }
 
     public Settings getSettings() {
@@ -157,7 +145,6 @@ public final class RequestDispatcher {
 
     void submitBatch(int worker, RequestBatch batch) {
         openRequestCount.addAndGet(batch.getRequestCount());
-        recentRequestCount.addAndGet(batch.getRequestCount());
         if (stopping || stalled) {
             batch.refuseRequests(stopping ? STOPPING : STALLED);
         } else if (!offerTask(worker, batch::submitRequests, batch.getRequestCount())) {

@@ -73,19 +73,6 @@ class RequestDispatcherTest {
     }
 
     @Test
-    void pollIntervalFollowsTheRecentRequestsInsteadOfThoseThatWaitForSeconds() {
-        submitRequests(10_000);
-        assertThat(dispatcher.getApiPollIntervalNanos()).isEqualTo(8_000_000);
-
-        for (int count = 0; count < 15; count++) {
-            dispatcher.decayRecentRequests();
-        }
-
-        assertThat(dispatcher.hasOpenRequests()).isTrue();
-        assertThat(dispatcher.getApiPollIntervalNanos()).isLessThan(500_000);
-    }
-
-    @Test
     void refusesWithNoQuorumOnlyWhileAThreadIsStalled() {
         dispatcher.setStalled(true);
         submitRequests(10);
