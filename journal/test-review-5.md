@@ -81,3 +81,13 @@ The same model read the changes of the others. Its own are in [T5](bugs/T5-unsta
 | `bench`'s `WindowCloser` | Empty windows no longer use up its sample. |
 | `SettlementObservers`, `TestCluster`, `ClusterModel`, the golden bytes | They follow new fields and parameters. No released bytes changed. The simulator does not draw the new export of a closed window, which `WindowFixture` checks. |
 | `verify` | Stricter. It detects `AB08` for a bank that was present at three sites, which narrows the gap [above](#not-restored). Half of its payments by transaction id and of its accepts of recalls are now ISO 20022 messages, with further checks. |
+
+## From `1081c015` to `693c1e13`
+
+A model that had written none of them read these changes, and the earlier repairs of unstable tests. Three are slightly weaker, and the others as strict:
+
+| Test | What it no longer covers |
+|---|---|
+| `PeerTransportTest` | It accepts one duplicate of a heartbeat, which that lane permits. |
+| `TransactionIdApiTest` | A payment that races the consumer's connection |
+| `ForcedRecoveryPhase` | The jump of a third site's clock, which the guarantees exclude. Its fallback can select an absent node. |

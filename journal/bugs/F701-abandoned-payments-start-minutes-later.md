@@ -20,5 +20,12 @@ That breaks no promise, because a 404 after an unknown outcome proves nothing. B
 
 ## Fix
 
-Every request leaves the fair queue after 30 s, and the gateway repeats it only while its batch is open (`FairQueueTest.limitsTheWaitOfAFlowThatAdvancesSlowly`). After a timeout, `bench` waits for that time before its checks.
-The overload was not repeated on machines.
+Every request leaves the fair queue after 30 s, and the gateway repeats a payment only while its batch is open (`FairQueueTest.limitsTheWaitOfAFlowThatAdvancesSlowly`). After a timeout, `bench` waits for that time before its checks.
+The overload was not repeated on machines, and no test on real nodes has a queue of over 30 s.
+
+## What remains
+
+A second model found these by reading:
+
+- `OperationExecutor.tryRestart` repeats a refused refund or recall once even if its batch has closed, so that can start about 60 s later. `RetryingSubmitter` also sends the repetitions that it had already scheduled.
+- A batch counts only its own results as progress. A small one whose lines wait for 30 s twice now gets 429, where it used to finish later.
