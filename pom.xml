@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sagaledger</groupId>
   <artifactId>sagaledger-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A payment platform whose multi-step transfers survive the loss of a site</description>
 

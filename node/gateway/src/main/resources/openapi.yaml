@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: sagaledger
-  version: 0.5.0
+  version: 0.6.0
   description: >-
     Accounts and multi-step transfers, replicated over five sites. Every node serves the whole API over HTTP/1.1
     and HTTP/2. A participant's token reaches its own accounts and their transfers; an operator's token reaches

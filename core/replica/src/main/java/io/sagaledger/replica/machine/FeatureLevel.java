@@ -14,12 +14,15 @@ public final class FeatureLevel {
     /** The level of release 0.4.0. */
     public static final int LEVEL_4 = 4;
 
+    /** The level of release 0.5.0. */
     public static final int LEVEL_5 = 5;
+
+    public static final int LEVEL_6 = 6;
 
     /** Earlier levels are only replayed: an owner activates at least this one before it logs any other command. */
     public static final int OLDEST_WRITTEN = LEVEL_5;
 
-    public static final int LATEST = LEVEL_5;
+    public static final int LATEST = LEVEL_6;
 
     private FeatureLevel() {}
 }

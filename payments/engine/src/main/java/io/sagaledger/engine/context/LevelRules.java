@@ -11,7 +11,8 @@ public enum LevelRules {
     LEVEL_2,
     LEVEL_3,
     LEVEL_4,
-    LEVEL_5;
+    LEVEL_5,
+    LEVEL_6;
 
     /** Only tests of a future release have a level above {@link FeatureLevel#LATEST}. */
     static LevelRules forLevel(int featureLevel) {
@@ -20,7 +21,8 @@ public enum LevelRules {
             case FeatureLevel.LEVEL_2 -> LEVEL_2;
             case FeatureLevel.LEVEL_3 -> LEVEL_3;
             case FeatureLevel.LEVEL_4 -> LEVEL_4;
-            default -> LEVEL_5;
+            case FeatureLevel.LEVEL_5 -> LEVEL_5;
+            default -> LEVEL_6;
         };
     }
 
