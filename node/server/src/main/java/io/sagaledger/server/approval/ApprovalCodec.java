@@ -25,12 +25,18 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Encodes the lines of one worker, and signs posts. */
 final class ApprovalCodec implements LineEncoder {
+    private static final Logger LOG = LoggerFactory.getLogger(ApprovalCodec.class);
+    private static final long ERROR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
     private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(ApprovalCodec::createMac);
 
@@ -70,10 +76,17 @@ final class ApprovalCodec implements LineEncoder {
     private final JsonOutput output = new JsonOutput(new ParticipantNames(() -> settings));
     private final ByteBuf line = Unpooled.buffer();
     private final String site;
+    private final AtomicLong formatFailureCount = new AtomicLong();
+    private long nextErrorNanos = System.nanoTime();
 
     /** {@code site} is that of the owners, wherever the relay is. */
     ApprovalCodec(int site) {
         this.site = NodeIds.formatSite(site);
+    }
+
+    /** Returns how many lines were written without their ISO 20022 fields, including repetitions. Thread-safe. */
+    long getFormatFailureCount() {
+        return formatFailureCount.get();
     }
 
     private static byte[] encodeLineStart(String type) {
@@ -83,11 +96,30 @@ final class ApprovalCodec implements LineEncoder {
     @Override
     public void writeLine(ApprovalTask task, long epoch, Settings ownerSettings, ByteWriter writer) {
         settings = ownerSettings;
-        output.appendLine(line.clear(), _ -> writeFields(task, epoch));
+        try {
+            output.appendLine(line.clear(), _ -> writeFields(task, epoch, true));
+        } catch (IllegalStateException failure) {
+            // The task is replicated, so an exception that left this method would halt each owner in turn.
+            reportFormatFailure(task, failure);
+            output.appendLine(line.clear(), _ -> writeFields(task, epoch, false));
+        }
         writer.writeBytes(line.array(), line.arrayOffset(), line.readableBytes());
     }
 
-    private void writeFields(ApprovalTask task, long epoch) throws IOException {
+    private void reportFormatFailure(ApprovalTask task, IllegalStateException failure) {
+        formatFailureCount.incrementAndGet();
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextErrorNanos >= 0) {
+            nextErrorNanos = nowNanos + ERROR_INTERVAL_NANOS;
+            LOG.error(
+                    "The line with type={} for transfer_id={} is delivered without its ISO 20022 fields",
+                    task.type(),
+                    task.id().toApiString(),
+                    failure);
+        }
+    }
+
+    private void writeFields(ApprovalTask task, long epoch, boolean includesIsoFields) throws IOException {
         byte[] lineStart = switch (task.type()) {
             case REQUEST -> REQUEST_STARTS[task.role().getCode()];
             case CANCEL_NOTICE -> CANCEL_START;
@@ -107,7 +139,9 @@ final class ApprovalCodec implements LineEncoder {
         output.writeTime(DEADLINE, task.deadlineMillis());
         if (task.description() != null) {
             writeDescription(task.role(), task.description());
-            writeIsoFields(task, task.description());
+            if (includesIsoFields) {
+                writeIsoFields(task, task.description());
+            }
         }
         output.writeTemplate(JsonOutput.END_OBJECT);
     }

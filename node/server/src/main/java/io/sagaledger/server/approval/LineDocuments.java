@@ -18,6 +18,7 @@ import io.sagaledger.iso20022.RecallRequest;
 import io.sagaledger.iso20022.RecallResolution;
 import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.StatusReport;
+import io.sagaledger.iso20022.schema.SimpleTypes;
 import io.sagaledger.iso20022.write.MessageWriter;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
@@ -25,6 +26,7 @@ import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -162,8 +164,16 @@ final class LineDocuments {
     }
 
     private OutgoingHeader createHeader(String idPrefix, @Nullable String senderBic) {
-        return new OutgoingHeader(
-                idPrefix + task.id().toApiString(), Instant.now(), senderBic, findBic(task.participantId()));
+        return new OutgoingHeader(formatMessageId(idPrefix), Instant.now(), senderBic, findBic(task.participantId()));
+    }
+
+    /** After a generation, a transfer id can leave no room for {@code idPrefix}. Components of a fixed width need no separators. */
+    private String formatMessageId(String idPrefix) {
+        TransferId id = task.id();
+        String messageId = idPrefix + id.toApiString();
+        return idPrefix.isEmpty() || SimpleTypes.TEXT_35.validator().test(messageId)
+                ? messageId
+                : "%c%03x%015x%016x".formatted(idPrefix.charAt(0), id.shard(), id.sequence(), id.keyHash());
     }
 
     private @Nullable String findBic(int participantId) {

@@ -44,6 +44,7 @@ public final class NodeRelay implements RelayEnvironment {
     private final PeerTransport transport;
     private final ApprovalPoster poster;
     private final Relay relay;
+    private final List<ApprovalCodec> codecs;
     private final List<RelayClient> clients;
     private volatile BooleanSupplier isHealthy = () -> false;
     private volatile FrameReceiver localReceiver = (_, _, _, _) -> {};
@@ -71,13 +72,12 @@ public final class NodeRelay implements RelayEnvironment {
                 POSTS_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(),
                 Runtime.getRuntime().maxMemory() / WAITING_HEAP_DIVISOR);
         relay = new Relay(node, processId, limits, this);
+        codecs = threads.workers.stream()
+                .map(_ -> new ApprovalCodec(NodeIds.getSite(node)))
+                .toList();
         clients = IntStream.range(0, threads.workers.size())
-                .mapToObj(worker -> new RelayClient(
-                        worker,
-                        processId,
-                        relay::getRoutes,
-                        this::sendToRelay,
-                        new ApprovalCodec(NodeIds.getSite(node))))
+                .mapToObj(worker ->
+                        new RelayClient(worker, processId, relay::getRoutes, this::sendToRelay, codecs.get(worker)))
                 .toList();
     }
 
@@ -106,6 +106,10 @@ public final class NodeRelay implements RelayEnvironment {
 
     public DeliveryStatistics getStatistics() {
         return relay.getStatistics();
+    }
+
+    public long getFormatFailureCount() {
+        return codecs.stream().mapToLong(ApprovalCodec::getFormatFailureCount).sum();
     }
 
     /** Queues a frame of {@link Lane#RELAY} for the thread that handles it. */

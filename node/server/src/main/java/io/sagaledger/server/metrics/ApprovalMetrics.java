@@ -39,6 +39,10 @@ public final class ApprovalMetrics {
 
     public void registerMetrics(IntSupplier connectionCount) {
         registry.addGauge("approval_connections", "Connections to approval endpoints", connectionCount::getAsInt);
+        registry.addCounter(
+                "approval_format_failures",
+                "Lines that were sent without their ISO 20022 document or details, because those could not be written",
+                relay::getFormatFailureCount);
         registry.addLabelledCounter(
                 "approval_posts",
                 "Posts to approval endpoints that have ended",
