@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,30 @@ class XmlFormsTest {
         }
         assertThat(catchMessageFault(createEnvelopeWithNames("a", 1_100)))
                 .hasMessageContaining("more than 1024 distinct names");
+    }
+
+    /** The parser keeps names across messages, and compares namespaces once per element. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"<%s/>", "<a %s='1'/>", "<a xmlns:%s='u'/>", "<?%s?>", "<a xmlns='%s'/>", "<a xmlns:b='%s'/>"})
+    void limitsTheLengthOfNamesAndNamespaces(String markup) {
+        String template = "<E>" + markup + "</E>";
+        assertThat(readMessage(template.formatted("n".repeat(1_000)).replace("</E>", CREDIT_TRANSFER + "</E>")))
+                .isEqualTo(EXPECTED);
+        assertThat(catchMessageFault(template.formatted("n".repeat(1_001)).replace("</E>", CREDIT_TRANSFER + "</E>")))
+                .hasMessageContaining("has 1001 characters; the limit is 1000");
+    }
+
+    /** Each prefixed name searches these declarations linearly. */
+    @Test
+    void limitsTheNamespaceDeclarationsInScope() {
+        String startTag = IntStream.range(0, 60)
+                .mapToObj(index -> " xmlns:p" + index + "='u'")
+                .collect(Collectors.joining("", "<a", ">"));
+        assertThat(readMessage("<E>" + (startTag + "</a>").repeat(10) + CREDIT_TRANSFER + "</E>"))
+                .isEqualTo(EXPECTED);
+        assertThat(catchMessageFault(startTag.repeat(5) + CREDIT_TRANSFER + "</a>".repeat(5)))
+                .hasMessageContaining("more than 256 namespace declarations");
     }
 
     private static byte[] createEnvelopeWithNames(String prefix, int nameCount) {

@@ -19,6 +19,10 @@ final class XmlParser {
     static final int MAX_DEPTH = 32;
     static final int MAX_ELEMENT_COUNT = 500_000;
     private static final int MAX_ATTRIBUTE_COUNT = 64;
+
+    /** Each prefixed name searches the declarations of its element and its ancestors linearly. */
+    private static final int MAX_NAMESPACE_COUNT = 256;
+
     private static final int MAX_ERROR_LENGTH = 200;
 
     private XMLInputFactory2 factory = createFactory();
@@ -69,6 +73,7 @@ final class XmlParser {
         StringBuilder text = new StringBuilder();
         int depth = 0;
         int elementCount = 0;
+        int namespaceCount = 0;
         while (reader.hasNext()) {
             int event = reader.next();
             if (event == XMLStreamConstants.START_ELEMENT) {
@@ -79,6 +84,12 @@ final class XmlParser {
                 if (++elementCount > MAX_ELEMENT_COUNT) {
                     throw createException(
                             reader.getLocation(), "the message has more than " + MAX_ELEMENT_COUNT + " elements");
+                }
+                namespaceCount += reader.getNamespaceCount();
+                if (namespaceCount > MAX_NAMESPACE_COUNT) {
+                    throw createException(
+                            reader.getLocation(),
+                            "more than " + MAX_NAMESPACE_COUNT + " namespace declarations are in scope");
                 }
                 names.addNamesOfElement(reader);
                 XmlElement element = new XmlElement(
@@ -103,6 +114,7 @@ final class XmlParser {
                 previous = current;
                 current = current.parent;
                 depth--;
+                namespaceCount -= reader.getNamespaceCount();
             } else if (previous == null
                     && (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA)) {
                 text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
