@@ -78,6 +78,18 @@ class IsoEndpointTest extends GatewayTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"application/xml; charset=utf-8", "text/xml;Charset=\"UTF8\"; version=1"})
+    void prefersTheCharsetOfTheContentTypeToTheXmlDeclaration(String contentType) throws Exception {
+        String message = "<?xml version='1.0' encoding='ISO-8859-1'?>"
+                + formatMessage(1).replace("<EndToEndId>E<", "<EndToEndId>Müller<");
+
+        HttpResponse<String> response =
+                sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, message).header("Content-Type", contentType));
+
+        assertThat(response.body()).contains("<OrgnlEndToEndId>Müller<");
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"NO_QUORUM", "OUTCOME_UNKNOWN", "QUOTA_EXCEEDED"})
     void reportsATemporaryErrorAsPending(ErrorCode error) throws Exception {
         backend.override = request -> request instanceof CreateTransfer ? new Response.Problem(error, "<&>") : null;

@@ -35,13 +35,42 @@ class XmlFormsTest {
         "UTF-16LE,UTF-16LE,false",
         "ISO-8859-1,ISO-8859-1,false",
         ",UTF-8,true",
-        ",UTF-16LE,true"
+        ",UTF-16LE,true",
+        "UTF-32,UTF-32LE,true",
+        "ISO-8859-1,UTF-8,true",
+        "UTF-16,UTF-8,true",
+        "UTF-8,UTF-16BE,true"
     })
     void readsEachEncoding(String declaredEncoding, String charsetName, boolean hasByteOrderMark) {
         String declaration =
                 declaredEncoding == null ? "" : "<?xml version='1.0' encoding='" + declaredEncoding + "'?>\n";
         String xml = (hasByteOrderMark ? "\uFEFF" : "") + declaration + CREDIT_TRANSFER;
         assertThat(readMessage(xml.getBytes(Charset.forName(charsetName)))).isEqualTo(EXPECTED);
+    }
+
+    /** In the last three cases, the charset is a client's default that contradicts the bytes. */
+    @ParameterizedTest
+    @CsvSource({
+        "ISO-8859-1,UTF-8,UTF-8",
+        "UTF-16,UTF-8,UTF-8",
+        "UTF-8,ISO-8859-1,ISO-8859-1",
+        "ISO-8859-1,IBM850,IBM850",
+        "UTF-8,ISO-8859-1,UTF-8",
+        "UTF-8,US-ASCII,UTF-8",
+        "ISO-8859-1,UTF-8,ISO-8859-1"
+    })
+    void prefersTheTransportCharsetUnlessTheBytesContradictIt(
+            String declaredEncoding, Charset transportCharset, Charset actualCharset) throws InvalidMessageException {
+        byte[] bytes =
+                ("<?xml version='1.0' encoding='" + declaredEncoding + "'?>" + CREDIT_TRANSFER).getBytes(actualCharset);
+        assertThat(new MessageReader().readMessage(bytes, 0, bytes.length, transportCharset))
+                .isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void refusesBytesThatContradictTheByteOrderMark() {
+        assertThat(catchMessageFault(("\u00ef\u00bb\u00bf" + CREDIT_TRANSFER).getBytes(StandardCharsets.ISO_8859_1)))
+                .hasMessageContaining("not valid in charset=UTF-8");
     }
 
     @Test
@@ -93,7 +122,7 @@ class XmlFormsTest {
         byte[] bytes = CREDIT_TRANSFER.getBytes(StandardCharsets.UTF_8);
         MessageReader reader = new MessageReader();
         for (int length : IntStream.range(0, bytes.length).toArray()) {
-            assertThatThrownBy(() -> reader.readMessage(bytes, 0, length))
+            assertThatThrownBy(() -> reader.readMessage(bytes, 0, length, null))
                     .isInstanceOf(InvalidMessageException.class)
                     .hasMessageStartingWith("Invalid XML at line ");
         }

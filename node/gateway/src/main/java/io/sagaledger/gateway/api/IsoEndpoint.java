@@ -139,7 +139,8 @@ final class IsoEndpoint {
         /** Runs on any thread, and returns what the event loop does next. */
         private Runnable readMessage() {
             try {
-                IncomingMessage message = READERS.get().readMessage(body);
+                IncomingMessage message = READERS.get()
+                        .readMessage(body, 0, body.length, exchange.getHead().findCharset());
                 return () -> checkSettings(message);
             } catch (InvalidMessageException fault) {
                 return () -> finishReading(() -> rejectMessage(fault));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link RequestHead} from the header fields of either HTTP version, and finds those that the API does not support. */
 final class HeaderReader {
-    /** Other charsets are read as UTF-8, because common clients label ASCII text as ISO-8859-1. */
+    /** JSON in other charsets is read as UTF-8, because common clients label ASCII text as ISO-8859-1. */
     private static final Pattern WIDE_CHARSET = Pattern.compile("(?i);\\s*+charset=\"?(utf-?16|utf-?32|ucs-?[24])");
 
     private static final Map<AsciiString, BiConsumer<HeaderReader, CharSequence>> FIELD_READERS = Map.ofEntries(
@@ -35,6 +35,7 @@ final class HeaderReader {
 
     private @Nullable CharSequence authorization;
     private @Nullable CharSequence ifMatch;
+    private @Nullable CharSequence contentType;
     private List<CharSequence> idempotencyKeys = List.of();
     private boolean expectsContinue;
     private boolean forwarded;
@@ -56,6 +57,7 @@ final class HeaderReader {
                 authorization,
                 idempotencyKeys,
                 ifMatch,
+                contentType,
                 contentLength,
                 expectsContinue && supportsContinue && contentLength != 0,
                 forwarded,
@@ -84,6 +86,7 @@ final class HeaderReader {
     }
 
     private void readContentType(CharSequence value) {
+        contentType = value;
         if (AsciiString.indexOf(value, ';', 0) >= 0
                 && WIDE_CHARSET.matcher(value).find()) {
             violation = HttpViolation.ofUnsupportedMediaType("the charset of the body must be UTF-8");

@@ -6,10 +6,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
+import java.nio.charset.Charset;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public record RequestHead(
         @Nullable CharSequence authorization,
         List<? extends CharSequence> idempotencyKeys,
         @Nullable CharSequence ifMatch,
+        @Nullable CharSequence contentType,
         long contentLength,
         boolean expectsContinue,
         boolean forwarded,
@@ -40,6 +43,7 @@ public record RequestHead(
     public static final long UNKNOWN_LENGTH = -1;
 
     private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/?#]*");
+    private static final Pattern CHARSET_PARAMETER = Pattern.compile("(?i);\\s*+charset=\"?([\\w.:+-]+)");
     /** The URI is also kept as path segments and query values. */
     private static final int URI_COPY_COUNT = 3;
 
@@ -48,7 +52,7 @@ public record RequestHead(
             HttpViolation violation = HttpViolation.ofMalformedRequest(
                     String.valueOf(request.decoderResult().cause().getMessage()));
             return new RequestHead(
-                    request.method().name(), "", null, List.of(), null, 0, false, false, false, false, violation);
+                    request.method().name(), "", null, List.of(), null, null, 0, false, false, false, false, violation);
         }
         HeaderReader reader = readHeaders(request.headers().iteratorCharSequence());
         String target = request.uri();
@@ -70,11 +74,18 @@ public record RequestHead(
                         true);
     }
 
+    /** Returns the {@code charset} parameter of the {@code Content-Type}, or null if it is absent or unknown. */
+    public @Nullable Charset findCharset() {
+        Matcher matcher = CHARSET_PARAMETER.matcher(Objects.requireNonNullElse(contentType, ""));
+        return matcher.find() ? Charset.forName(matcher.group(1), null) : null;
+    }
+
     long estimateBytes() {
         long byteCount = method.length()
                 + (long) URI_COPY_COUNT * uri.length()
                 + (authorization == null ? 0 : authorization.length())
-                + (ifMatch == null ? 0 : ifMatch.length());
+                + (ifMatch == null ? 0 : ifMatch.length())
+                + (contentType == null ? 0 : contentType.length());
         for (CharSequence key : idempotencyKeys) {
             byteCount += key.length();
         }

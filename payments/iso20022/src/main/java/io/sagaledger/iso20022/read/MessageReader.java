@@ -7,8 +7,10 @@ import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.ReasonCodes;
 import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.schema.SimpleTypes;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pacs.008, pacs.002, pacs.028, pacs.004, camt.056 and camt.029. An instance reuses its buffers, so each thread keeps its own. */
 public final class MessageReader {
@@ -19,18 +21,19 @@ public final class MessageReader {
     private final DetailsEncoder detailsEncoder = new DetailsEncoder();
 
     public IncomingMessage readMessage(byte[] bytes) throws InvalidMessageException {
-        return readMessage(bytes, 0, bytes.length);
+        return readMessage(bytes, 0, bytes.length, null);
     }
 
-    /** The result does not refer to {@code bytes}. */
-    public IncomingMessage readMessage(byte[] bytes, int offset, int length) throws InvalidMessageException {
+    /** The result does not refer to {@code bytes}. {@code transportCharset} is that of the {@code Content-Type}, if it has one. */
+    public IncomingMessage readMessage(byte[] bytes, int offset, int length, @Nullable Charset transportCharset)
+            throws InvalidMessageException {
         if (length > MAX_MESSAGE_BYTES) {
             throw new InvalidMessageException(
                     ReasonCodes.INVALID_FORMAT,
                     "The message has " + length + " bytes; the limit is " + MAX_MESSAGE_BYTES,
                     null);
         }
-        XmlElement root = parser.parseDocument(bytes, offset, length);
+        XmlElement root = parser.parseDocument(bytes, offset, length, transportCharset);
         MessageReference reference = null;
         try {
             Envelope envelope = Envelope.findIn(root);

@@ -4,6 +4,10 @@ import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import io.sagaledger.iso20022.InvalidMessageException;
 import io.sagaledger.iso20022.ReasonCodes;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.Objects;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
@@ -41,16 +45,22 @@ final class XmlParser {
         return factory;
     }
 
-    XmlElement parseDocument(byte[] bytes, int offset, int length) throws InvalidMessageException {
+    /** {@code transportCharset} is that of the {@code Content-Type}, if it has one. */
+    XmlElement parseDocument(byte[] bytes, int offset, int length, @Nullable Charset transportCharset)
+            throws InvalidMessageException {
         if (names.isTotalOverLimit()) {
             // Discards the factory's table of names.
             factory = createFactory();
             names = new NameCounter();
         }
         names.startMessage();
+        Charset charset = XmlEncoding.findOverride(bytes, offset, length, transportCharset);
         XMLStreamReader reader = null;
         try {
-            reader = factory.createXMLStreamReader(new Stax2ByteArraySource(bytes, offset, length));
+            reader = charset == null
+                    ? factory.createXMLStreamReader(new Stax2ByteArraySource(bytes, offset, length))
+                    : factory.createXMLStreamReader(new InputStreamReader(
+                            new ByteArrayInputStream(bytes, offset, length), charset.newDecoder()));
             XmlElement root = readElements(reader);
             // Returns the reader's buffers and names to the factory.
             reader.close();
@@ -59,8 +69,9 @@ final class XmlParser {
             Location location =
                     exception.getLocation() == null && reader != null ? reader.getLocation() : exception.getLocation();
             // The library appends the location as a second line.
-            String cause =
-                    String.valueOf(exception.getMessage()).lines().findFirst().orElse("");
+            String cause = exception.getCause() instanceof CharacterCodingException
+                    ? "the bytes are not valid in charset=" + charset
+                    : String.valueOf(exception.getMessage()).lines().findFirst().orElse("");
             throw createException(location, InvalidElementException.abbreviateText(cause, MAX_ERROR_LENGTH));
         }
     }
