@@ -20,7 +20,7 @@ import java.util.stream.*;
 import java.util.zip.*;
 
 /**
- * Writes level4-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.4.0; see
+ * Writes level5-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.5.0; see
  * docs/internals/compatibility.md for the command.
  */
 final class ClusterFixtureGenerator {
@@ -58,6 +58,7 @@ final class ClusterFixtureGenerator {
     private final ApiClient api = createClient(0);
     private final Map<Long, String> owners = new TreeMap<>();
     private final List<ApiRequest> retries = new ArrayList<>();
+    private final SchemeWorkload schemeWorkload = new SchemeWorkload(api, new IsoDocuments(START_TIME), retries);
     private final Map<String, String> transferIds = new TreeMap<>();
     private final Set<String> changingIds = new HashSet<>();
     private final List<String> keyPrefixes = new ArrayList<>();
@@ -95,6 +96,7 @@ final class ClusterFixtureGenerator {
         restartNodes(Set.of("s1", "s2", "s3"));
         createSettings();
         createAccounts();
+        schemeWorkload.createSettings();
         runWorkload("");
         List<Exchange> exchanges = recordExchanges();
 
@@ -220,6 +222,10 @@ final class ClusterFixtureGenerator {
             signingSecret = api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/" + name, null, "{}")).get("signing_secret").asText();
             tokens.put(name, createToken(name).get("token").asText());
         }
+        for (String name : List.of("north", "south")) {
+            api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/" + name, null, "{'bic':'%sDEFF'}", name.substring(0, 4).toUpperCase(Locale.ROOT)));
+            tokens.put(name, createToken(name).get("token").asText());
+        }
         JsonNode revoked = createToken("alpha");
         tokens.put("revoked", revoked.get("token").asText());
         ApiRequest revocation = createWrite(OPERATOR, "DELETE", "/v1/participants/alpha/tokens/" + revoked.get("id").asText(), null, "");
@@ -271,6 +277,10 @@ final class ClusterFixtureGenerator {
         createAccount(40, "alpha", "EUR", 100_000, "{}");
         createAccount(41, "alpha", "EUR", 100_000, "{}");
         createAccount(42, "beta", "EUR", 0, "{}");
+        createAccount(60, "north", "EUR", 1_000_000, "{}");
+        createAccount(61, "south", "EUR", 0, "{}");
+        createAccount(62, "south", "EUR", 0, "{}");
+        createAccount(63, "north", "EUR", 1_000, "{}");
         createAccount(50, "suspended", "EUR", 100, "{}");
         api.fetchJson(createWrite(OPERATOR, "PATCH", "/v1/participants/suspended", "suspension", "{'status':'suspended'}"));
         // A retry that was applied again would leave the account frozen.
@@ -312,6 +322,7 @@ final class ClusterFixtureGenerator {
         createHolds(prefix);
         createApprovals(prefix);
         createLevel3Transfers(prefix);
+        schemeWorkload.runWorkload(prefix);
         submitKeyed(createWrite(OPERATOR, "POST", "/v1/fees/EUR/sweeps", prefix + "sweep", "{'account':30}"), "completed");
         if (prefix.isEmpty()) {
             // The refund totals of the first run move to the history, and those of the second stay in memory.

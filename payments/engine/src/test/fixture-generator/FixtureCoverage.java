@@ -1,5 +1,6 @@
 package io.sagaledger.engine.replay;
 
+import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.model.Reason;
@@ -23,14 +24,17 @@ final class FixtureCoverage {
                 "snapshot after resumption with loss=true", "snapshot after resumption with loss=false",
                 "message after suspension", "snapshot with awaited peer", "update that has waited", "overtaken update",
                 "snapshot with debitMissing=true", "snapshot with debitMissing=false", "reused credit", "problem QUOTA_EXCEEDED",
+                "alias with version=2", "claim with version=2", "completed with transaction id", "completed with alias",
+                "completed REFUND with return key", "completed RECALL with return key", "snapshot after Credit", "snapshot after ClaimGrant",
                 "no room for open sagas", "no room for accounts", "no room for history", "no room for recent refunds"));
         Arrays.stream(Reason.values()).forEach(reason -> required.add("reason " + reason));
-        Arrays.stream(Step.Name.values()).forEach(name -> required.add("step " + name));
+        // No transfer lists the step CLAIM.
+        Arrays.stream(Step.Name.values()).filter(name -> name != Step.Name.CLAIM).forEach(name -> required.add("step " + name));
         Arrays.stream(TransferState.values()).forEach(state -> required.add("state " + state));
         Arrays.stream(TransferKind.values()).forEach(kind -> required.add("completed " + kind));
         List.of("RETRY", "CUT", "TIMERS").forEach(type -> required.add("command " + type));
         List.of("APPROVING", "HELD", "CREDITING").forEach(state -> required.add("snapshot with " + state));
-        for (Class<?> parent : List.of(Message.class, GroupMessage.class, ChannelControl.class)) {
+        for (Class<?> parent : List.of(Message.class, GroupMessage.class, CapMessage.class, ChannelControl.class)) {
             Arrays.stream(parent.getPermittedSubclasses()).filter(Class::isRecord).forEach(type -> required.add("snapshot after " + type.getSimpleName()));
         }
         Operations.ALL.stream().filter(spec -> spec.workClass().isWrite()).forEach(spec -> required.add("write " + spec));

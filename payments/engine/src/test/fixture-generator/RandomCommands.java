@@ -171,16 +171,16 @@ final class RandomCommands {
     }
 
     /** Every eighth account has amounts near the cap on the total issued, so its shard borrows allowance. */
-    private static String getCurrency(long account) {
+    static String getCurrency(long account) {
         return account % 8 == 0 ? "XAU" : account % 13 == 0 ? "USD" : "EUR";
     }
 
-    private long generateAmount(long account) {
+    long generateAmount(long account) {
         return getCurrency(account).equals("XAU") ? 1 + random.nextLong(MAX_AMOUNT / 3) : 1 + random.nextInt(3_000);
     }
 
     /** The last two ids are never created. */
-    private long selectAccount() {
+    long selectAccount() {
         return 1 + random.nextInt(ACCOUNT_COUNT + 2);
     }
 
@@ -205,7 +205,7 @@ final class RandomCommands {
         submitFenced(random.nextBoolean() ? Principal.OPERATOR : selectPrincipal(account), new UpdateAccount(account, status, limits, expectedVersion));
     }
 
-    private void submitFenced(Principal principal, Request.Fenceable write) {
+    void submitFenced(Principal principal, Request.Fenceable write) {
         long deadlineMillis = cluster.timeMillis + (random.nextInt(10) == 0 ? 0 : FencedWrite.TIMEOUT_MILLIS);
         cluster.submitWrite(principal, random.nextInt(3) == 0 ? write : new FencedWrite(write, deadlineMillis, random.nextBoolean() ? createKey() : null));
     }
@@ -226,22 +226,18 @@ final class RandomCommands {
         }
         var request = (CreateTransferGroup) submission.write();
         cluster.submitWrite(submission.principal(), request);
-        if (executeRead(new FindTransfer(request.account(), request.key(), true)) instanceof Response.Transfer firstLeg
+        if (cluster.executeRead(new FindTransfer(request.account(), request.key(), true)) instanceof Response.Transfer firstLeg
                 && firstLeg.attributes().group() != null
-                && executeRead(new GetTransferGroup(firstLeg.attributes().group().groupId(), false, true)) instanceof Response.GroupStatus status
+                && cluster.executeRead(new GetTransferGroup(firstLeg.attributes().group().groupId(), false, true)) instanceof Response.GroupStatus status
                 && status.state().isTerminal()) {
             for (int index = 0; index < status.legIds().size(); index++) {
                 TransferId id = status.legIds().get(index);
-                if (id != null && !(executeRead(new GetTransfer(id, true, false)) instanceof Response.Transfer)) {
+                if (id != null && !(cluster.executeRead(new GetTransfer(id, true, false)) instanceof Response.Transfer)) {
                     cluster.submitWrite(submission.principal(), new RetryLeg(id, request.legs().get(index),
                             new GroupMembership(status.id(), index, request.hashLegs()), request.key(), request.reference(), request.metadata()));
                 }
             }
         }
-    }
-
-    private Response executeRead(Request read) {
-        return cluster.shards.get(read.getShard(SHARDING)).executeRead(read);
     }
 
     private void createGroup() {
@@ -372,13 +368,13 @@ final class RandomCommands {
                 name, Patch.of(withEndpoint ? "https://" + name + ".example/approve" : null), Patch.ofAbsent(), "secret-" + cluster.requestCount));
     }
 
-    private Optional<Response.Transfer> selectTransfer(Predicate<Response.Transfer> filter) {
+    Optional<Response.Transfer> selectTransfer(Predicate<Response.Transfer> filter) {
         List<Response.Transfer> matches = cluster.transfers.values().stream().filter(filter).toList();
         return matches.isEmpty() ? Optional.empty() : Optional.of(matches.get(random.nextInt(matches.size())));
     }
 
     /** Returns mostly a token of the account's participant, and rarely one of another participant or a revoked one. */
-    private Principal selectPrincipal(long account) {
+    Principal selectPrincipal(long account) {
         if (random.nextInt(40) == 0) {
             return new Principal(1 + random.nextInt(4), 2 * (1 + random.nextInt(4)));
         }
@@ -395,7 +391,7 @@ final class RandomCommands {
         return HEX.formatHex(hash);
     }
 
-    private String createKey() {
+    String createKey() {
         return switch (random.nextInt(24)) {
             case 0, 1, 6, 7 -> new UUID(random.nextLong(), random.nextLong()).toString();
             case 2 -> new UUID(random.nextLong(), random.nextLong()).toString().toUpperCase(Locale.ROOT);

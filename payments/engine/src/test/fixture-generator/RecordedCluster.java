@@ -6,6 +6,8 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.CommandSink;
@@ -51,10 +53,18 @@ final class RecordedCluster {
 
     void submitWrite(Principal principal, Request write) {
         RecordedShard shard = shards.get(write.getShard(SHARDING));
+        if (write instanceof CreateTransfer transfer && !transfer.attestation().isPresent() && random.nextInt(4) > 0
+                && executeRead(new FindPayee(transfer.payee())) instanceof Response.Attestation attestation) {
+            write = transfer.withAttestation(attestation);
+        }
         submissions.put(++requestCount, new Submission(principal, write));
         boolean fromEndpoint = write instanceof SubmitVerdict && random.nextBoolean();
         shard.builder.addWrite(fromEndpoint ? CommandSink.NO_ORIGIN : shard.index, requestCount, principal,
                 write instanceof CreateRefund refund ? addRefundTotal(refund) : write);
+    }
+
+    Response executeRead(Request read) {
+        return shards.get(read.getShard(SHARDING)).executeRead(read);
     }
 
     /** Adds the current total, as the gateway does. */
@@ -63,7 +73,7 @@ final class RecordedCluster {
                 .executeRead(new GetRefundTotal(refund.account(), refund.original(), refund.originalFinishedAtMillis(), 0, true));
         return total instanceof Response.RefundTotal stored
                 ? new CreateRefund(refund.account(), refund.key(), refund.payee(), refund.amount(), refund.original(),
-                        refund.originalCapturedAmount(), refund.originalFinishedAtMillis(), stored, refund.reasonCode(), refund.timeoutMillis())
+                        refund.originalCapturedAmount(), refund.originalFinishedAtMillis(), stored, refund.timeoutMillis(), refund.reference(), refund.attributes())
                 : refund;
     }
 
@@ -84,8 +94,8 @@ final class RecordedCluster {
         LongStream.range(Math.max(1, requestCount - 120), requestCount).mapToObj(submissions::get)
                 .filter(submission -> submission != null && submission.write() instanceof CreateTransferGroup)
                 .forEach(groupsToRetry::add);
-        // Only a forced recovery, whose term is in the upper half of a block of 128, loses entries.
-        shard.startTerm(Math.ceilDiv(Math.max(lost.term + 20_000, timeMillis), 128) * 128 + (lostEntryCount > 0 ? 64 : 0));
+        // Only a forced recovery loses entries.
+        shard.startTerm(Math.ceilDiv(Math.max(lost.term + 20_000, timeMillis), 128) * 128, lostEntryCount > 0);
         return shard;
     }
 }

@@ -4,7 +4,8 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import static io.sagaledger.engine.replay.RecordedCluster.SHARDING;
 
 import io.sagaledger.replica.log.EntryDecoder;
-import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.machine.ResponseRow;
+import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.codec.ByteReader;
@@ -32,6 +33,7 @@ import io.sagaledger.replica.channel.MessageQueue;
 import io.sagaledger.replica.log.ApplyObserver;
 import io.sagaledger.replica.log.EntryApplier;
 import io.sagaledger.replica.log.EntryBuilder;
+import io.sagaledger.replica.log.ForcedGenerationEntry;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ChannelReconciler;
@@ -105,15 +107,15 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     }
 
     Response executeRead(Request read) {
-        ApplyResult result = machine.executeRead(Principal.OPERATOR, read);
+        ApplyResult result = decodeRow(machine.executeRead(Principal.OPERATOR, read));
         while (!(result instanceof ApplyResult.Ready)) {
             boolean readsHistory = result instanceof ApplyResult.Deferred;
-            result = switch (result) {
+            result = decodeRow(switch (result) {
                 case ApplyResult.Deferred deferred -> deferred.task().apply(this);
                 case ApplyResult.BulkRead bulk -> bulk.read();
                 case ApplyResult.GenerationRead pending -> pending.read().apply(_ -> 0);
                 default -> new ApplyResult.Ready(new Response.Problem(ErrorCode.NO_QUORUM, "the read waits for a later entry"));
-            };
+            });
             if (readsHistory && result instanceof ApplyResult.Ready(Response.RefundTotal total) && total.amount() > 0) {
                 coverage.add("refund total from history");
             }
@@ -121,10 +123,18 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         return (Response) ((ApplyResult.Ready) result).response();
     }
 
+    private static ApplyResult decodeRow(ApplyResult result) {
+        return result instanceof ApplyResult.ReadyRow ready ? new ApplyResult.Ready(ResponseCodec.decodeRow(ready.response())) : result;
+    }
+
     void startTerm(long newTerm) {
+        startTerm(newTerm, false);
+    }
+
+    void startTerm(long newTerm, boolean forced) {
         term = newTerm;
         leaderSite = random.nextInt(5);
-        applyPayload(new byte[0]);
+        applyPayload(forced ? ForcedGenerationEntry.encodePayload() : new byte[0]);
     }
 
     /** Logs the steps of ReconciliationDriver. An attempt may end after its findings, as it does when the owner changes. */
@@ -156,6 +166,15 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         }
     }
 
+    /** Trims the outbox of {@code peer} to what that shard has applied, as ChannelSender does. */
+    void acknowledgeMessages(RecordedShard peer) {
+        long sequence = peer.channels.getAppliedSequence(index);
+        if (!isSuspended(peer) && !peer.isSuspended(this) && peer.channels.getCutNumber() <= channels.getCutNumber()
+                && sequence > channels.getOutboxes().getTrimmedSequence(peer.index) && sequence <= channels.getOutboxes().getLastSequence(peer.index)) {
+            addControl(new ChannelControl.Acknowledge(new int[] {peer.index}, new long[] {sequence}));
+        }
+    }
+
     private void addControl(ChannelControl control) {
         builder.addChannelControl(control);
         events.add(control.getClass().getSimpleName());
@@ -171,7 +190,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
             long sequence = channels.getAppliedSequence(source.index) + 1;
             boolean deliverable = source.index != delayedSource && sequence > outbox.getTrimmedSequence() && (!source.isSuspended(this) || isSuspended(source));
             for (; deliverable && sequence <= outbox.getLastSequence() && (deliverAll || random.nextInt(16) > 0); sequence++) {
-                builder.addMessage(new ChannelMessage(source.index, sequence, outbox.get(sequence)), true);
+                builder.addMessage(source.index, sequence, outbox.get(sequence));
                 if (isSuspended(source)) {
                     coverage.add("message after suspension");
                 }
@@ -224,7 +243,12 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
 
     private void handleEffect(Effect effect) {
         switch (effect) {
-            case Effect.SendMessage(int destination, ByteWriter payload) -> sendMessage(destination, payload);
+            case Effect.SendMessage(int destination, ByteWriter payload, var _) -> sendMessage(destination, payload);
+            case Effect.StateChange change -> {
+                var row = new ResponseRow();
+                change.writeResponse(row);
+                recordResponse(ResponseCodec.decodeRow(row));
+            }
             case Effect.NotifyWaiter notification -> recordResponse(notification.response().get());
             case Effect.CallEndpoint _ -> {}
         }
@@ -251,7 +275,8 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
     }
 
     @Override
-    public void onWriteApplied(long requestId, MachineRequest write, ApplyResult result) {
+    public void onWriteApplied(long requestId, Principal principal, MachineRequest write, ApplyResult applied) {
+        ApplyResult result = decodeRow(applied);
         coverage.add("write " + ((Request) write).getSpec());
         if (write instanceof FencedWrite fenced && fenced.waitMillis() > 0) {
             coverage.add("update that has waited");
@@ -276,6 +301,8 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         switch (response) {
             case Response.Account account -> cluster.accounts.put(account.id(), account);
             case Response.Transfer transfer -> recordTransfer(transfer);
+            case Response.Alias alias -> coverage.add("alias with version=" + Math.min(alias.version(), 2));
+            case Response.Claim claim -> coverage.add("claim with version=" + Math.min(claim.version(), 2));
             case Response.GroupStatus group -> coverage.add("reason " + group.reason());
             case Response.Problem problem when problem.code() == ErrorCode.CAPACITY_EXCEEDED ->
                 coverage.add(problem.detail().replaceAll(".*(no room for) more (.*) of this participant.*", "$1 $2"));
@@ -298,6 +325,15 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
         coverage.add("completed " + transfer.kind());
         if (transfer.capturedAmount() < transfer.amount()) {
             coverage.add("partial capture");
+        }
+        if (transfer.attributes().hasTransactionId()) {
+            coverage.add("completed with transaction id");
+        }
+        if (!transfer.attributes().aliases().isEmpty()) {
+            coverage.add("completed with alias");
+        }
+        if (transfer.attributes().getReturnKey() != null) {
+            coverage.add("completed " + transfer.kind() + " with return key");
         }
         if (transfer.attributes().group() != null) {
             coverage.add("completed leg");

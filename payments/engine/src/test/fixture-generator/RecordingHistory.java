@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A history in memory that assigns offsets as ReplayedShard does, and writes a line for each record. */
 class RecordingHistory implements HistoryWriter, HistoryReader {
@@ -112,7 +113,7 @@ class RecordingHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public Scan scanRecords(long offset, int limit, int extraRowType) {
+    public long scanRecords(long offset, long endOffset, Predicate<ScannedRecord> visitor) {
         throw new UnsupportedOperationException("the generator reads no events");
     }
 

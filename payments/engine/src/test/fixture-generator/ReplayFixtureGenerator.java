@@ -40,7 +40,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes level4-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.4.0; see
+ * Writes level5-replay.zip from seeded runs of three shards and the control shard. It compiles only against release 0.5.0; see
  * docs/internals/compatibility.md for the command and the line format.
  */
 final class ReplayFixtureGenerator {
@@ -51,25 +51,28 @@ final class ReplayFixtureGenerator {
     private final Random random;
     private final RecordedCluster cluster;
     private final RandomCommands commands;
+    private final SchemeCommands schemeCommands;
 
     private ReplayFixtureGenerator(long seed) {
         random = new Random(seed);
         cluster = new RecordedCluster(random);
         commands = new RandomCommands(cluster, random);
+        schemeCommands = new SchemeCommands(cluster, commands, random);
     }
 
-    /** The arguments are the paths of the archives of levels 1 to 3 and of the output, and the seeds of the two runs. */
+    /** The arguments are the paths of the archives of levels 1 to 4 and of the output, and the seeds of the two runs. */
     public static void main(String[] arguments) throws IOException {
         Map<String, Integer> coverage = new TreeMap<>();
-        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[3])))) {
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(Path.of(arguments[4])))) {
             output.setLevel(Deflater.BEST_COMPRESSION);
             List<String> runNames = List.of("upgraded", "recovered");
             for (String runName : runNames) {
-                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(Long.parseLong(arguments[4 + runNames.indexOf(runName)]));
+                ReplayFixtureGenerator generator = new ReplayFixtureGenerator(Long.parseLong(arguments[5 + runNames.indexOf(runName)]));
                 if (runName.equals("upgraded")) {
                     generator.applyReleasedLogs(Path.of(arguments[0]), "/");
                     generator.applyReleasedLogs(Path.of(arguments[1]), "/upgraded");
                     generator.applyReleasedLogs(Path.of(arguments[2]), "/upgraded");
+                    generator.applyReleasedLogs(Path.of(arguments[3]), "/upgraded");
                 }
                 generator.runWorkload(runName.equals("recovered"));
                 generator.writeTranscripts(runName, output);
@@ -99,20 +102,20 @@ final class ReplayFixtureGenerator {
             }
         }
         // Keys contain requestCount, and must differ from those of the earlier levels.
-        cluster.requestCount = 300_000;
-        // Release 0.4.0 can write a checkpoint before the activation.
+        cluster.requestCount = 400_000;
+        // Release 0.5.0 can write a checkpoint before the activation.
         cluster.shards.forEach(RecordedShard::writeSnapshot);
     }
 
     private void runWorkload(boolean withRecoveries) {
         for (RecordedShard shard : cluster.shards) {
             shard.startTerm(shard.term + 1);
-            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_4);
+            shard.builder.addFeatureLevelActivation(FeatureLevel.LEVEL_5);
             shard.commitEntry(false);
             shard.writeSnapshot();
         }
         cluster.submitWrite(Principal.OPERATOR, new AdoptRetention(48));
-        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_4));
+        cluster.submitWrite(Principal.OPERATOR, new FinalizeFeatureLevel(FeatureLevel.LEVEL_5));
         for (String name : PARTICIPANTS) {
             commands.putParticipant(name, name.equals("gamma") || name.equals("delta"));
             cluster.submitWrite(Principal.OPERATOR, new CreateToken(name, commands.createTokenHash()));
@@ -141,6 +144,9 @@ final class ReplayFixtureGenerator {
             for (int count = random.nextInt(4); count > 0; count--) {
                 commands.submitRandomCommand();
             }
+            if (random.nextBoolean()) {
+                schemeCommands.submitRandomCommand();
+            }
             // One entry exceeds the batch of 128 commands that apply decodes at once.
             for (int count = 0; step == STEP_COUNT / 3 && count < 450; count++) {
                 commands.createTransfer(false);
@@ -158,6 +164,9 @@ final class ReplayFixtureGenerator {
             // Late findings let timers and aborts be deferred.
             if (random.nextInt(step / 200 % 2 == 0 ? 1 : 15) == 0) {
                 shard.reconcileChannels();
+            }
+            if (random.nextInt(8) == 0) {
+                shard.acknowledgeMessages(cluster.shards.get(random.nextInt(cluster.shards.size())));
             }
             shard.commitEntry(false);
         }
@@ -209,7 +218,7 @@ final class ReplayFixtureGenerator {
             shard.builder.addTimers(shard.term, 1);
             cluster.shards.forEach(peer -> peer.commitEntry(true));
         }
-        if (shard.machine.estimateInFlightBytes() < peakBytes / 2) {
+        if (shard.machine.estimateInFlightBytes() < peakBytes) {
             shard.coverage.add("shrunk tables");
         }
     }

@@ -12,12 +12,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Sends {@link ApiRequest}s to one node. The fixture's generator uses it too, so it depends on no module of this project. */
 final class ApiClient {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
     private static final Set<Integer> INDEFINITE_STATUSES = Set.of(429, 503, 504);
+    private static final Pattern ISO_STATUS = Pattern.compile("<TxSts>(\\w+)<");
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     /** A response with one element of {@code lines} per JSON document. */
@@ -36,6 +39,28 @@ final class ApiClient {
     }
 
     ApiResponse sendOnce(ApiRequest request) throws IOException, InterruptedException {
+        HttpResponse<byte[]> response = sendRequest(request);
+        return new ApiResponse(
+                response.statusCode(),
+                MAPPER.readerFor(JsonNode.class)
+                        .<JsonNode>readValues(response.body())
+                        .readAll());
+    }
+
+    /** Repeats an ISO 20022 message with one transaction until it has a definite {@code TxSts}, and returns that. */
+    String fetchIsoStatus(ApiRequest request) throws IOException, InterruptedException {
+        while (true) {
+            HttpResponse<byte[]> response = sendRequest(request);
+            String body = new String(response.body(), StandardCharsets.UTF_8);
+            Matcher status = ISO_STATUS.matcher(body);
+            if (!INDEFINITE_STATUSES.contains(response.statusCode()) && !body.contains("<TxSts>PDNG<")) {
+                return status.find() ? status.group(1) : body;
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private HttpResponse<byte[]> sendRequest(ApiRequest request) throws IOException, InterruptedException {
         HttpRequest.Builder builder = HttpRequest.newBuilder(url.resolve(request.path()))
                 .version(HttpClient.Version.HTTP_1_1)
                 .header("Authorization", "Bearer " + tokensByCaller.get(request.caller()))
@@ -43,12 +68,7 @@ final class ApiClient {
         if (request.key() != null) {
             setKey(builder, request.key());
         }
-        HttpResponse<byte[]> response = HTTP_CLIENT.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
-        return new ApiResponse(
-                response.statusCode(),
-                MAPPER.readerFor(JsonNode.class)
-                        .<JsonNode>readValues(response.body())
-                        .readAll());
+        return HTTP_CLIENT.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
     }
 
     /** Sends {@code key} as UTF-8. The JDK's client keeps header bytes above 127 only on an established HTTP/2 connection. */

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Adds the state that only a fixture of level 3 or 4 has to {@link Level2Checks}. */
+/** Adds the state that only a fixture from level 3 has to {@link Level2Checks}. */
 interface Level3Checks extends Level2Checks {
     @Test
     default void voidsStoredHold() throws Exception {

@@ -142,11 +142,20 @@ abstract class StoredStateChecks {
             return transfer;
         });
 
-        assertThat(transfers)
-                .as("a saga whose credit request was in a channel")
-                .anyMatch(transfer -> isStepStored(transfer, "hold") && !isStepStored(transfer, "credit"))
-                .as("a saga whose credit reply was in a channel")
-                .anyMatch(transfer -> isStepStored(transfer, "credit") && !isStepStored(transfer, "settle"));
+        if (level < 5) {
+            assertThat(transfers)
+                    .as("a saga whose credit request was in a channel")
+                    .anyMatch(transfer -> isStepStored(transfer, "hold") && !isStepStored(transfer, "credit"))
+                    .as("a saga whose credit reply was in a channel")
+                    .anyMatch(transfer -> isStepStored(transfer, "credit") && !isStepStored(transfer, "settle"));
+        } else {
+            List<JsonNode> settled = transfers.stream()
+                    .filter(transfer -> isStepStored(transfer, "settle"))
+                    .toList();
+            assertThat(mapConcurrently(settled, this::readCreditEntryTime))
+                    .as("a transfer whose irrevocable credit was in a channel")
+                    .anyMatch(getStoredTime()::isBefore);
+        }
         for (Map.Entry<Long, Long> expected : expectations.concurrentBalances().entrySet()) {
             JsonNode account = api.fetchJson("/v1/accounts/" + expected.getKey());
             assertThat(account.get("balance").asLong()).as("%s", account).isEqualTo(expected.getValue());
@@ -164,28 +173,38 @@ abstract class StoredStateChecks {
 
     @Test
     @Order(3)
-    void putsOnlyThePaymentsThatEndedSinceTheUpgradeInTheFirstWindow(@TempDir Path outputDirectory) throws Exception {
+    void putsEachPaymentSinceLevel5InOneWindow(@TempDir Path outputDirectory) throws Exception {
         var files = new ExportFiles(cluster.getDirectory(), outputDirectory);
+        String query =
+                "SELECT count(*), sum(captured_amount) FROM %s WHERE state = 'completed' AND payer IS NOT NULL AND payee IS NOT NULL AND epoch_ms(ended_at) > %d";
+        boolean hasStoredWindows = level >= 5;
+        List<Window.Position> positions = new ArrayList<>();
         try (var client = new SagaledgerClient(cluster.readClusterFile().createClientConfig())) {
-            Window first = client.closeWindow(1).join();
+            for (int id = 1; id <= (hasStoredWindows ? 2 : 1); id++) {
+                Window window = client.closeWindow(id).join();
+                positions.addAll(window.positions());
 
-            assertThat(Instant.parse(first.openedAt())).isAfter(getStoredTime());
-            String query =
-                    "SELECT count(*), sum(captured_amount) FROM %s WHERE state = 'completed' AND payer IS NOT NULL AND payee IS NOT NULL AND epoch_ms(ended_at) > %d";
-            List<String> expected = List.of("%d|%d"
-                    .formatted(
-                            first.positions().stream()
-                                    .mapToLong(Window.Position::sentCount)
-                                    .sum(),
-                            first.positions().stream()
-                                    .mapToLong(position -> position.received().longValueExact())
-                                    .sum()));
-            assertThat(ExportFiles.queryRows(query.formatted(files.exportTable("first.parquet", "--window=1"), 0)))
-                    .isEqualTo(expected);
-            long downtimeMillis = getStoredTime().plus(DOWNTIME.dividedBy(2)).toEpochMilli();
-            assertThat(ExportFiles.queryRows(query.formatted(files.exportTable("all.parquet"), downtimeMillis)))
-                    .isEqualTo(expected);
+                assertThat(Instant.parse(window.openedAt()).isBefore(getStoredTime()))
+                        .isEqualTo(hasStoredWindows);
+                assertThat(ExportFiles.queryRows(
+                                query.formatted(files.exportTable(id + ".parquet", "--window=" + id), 0)))
+                        .containsExactly(formatTotals(window.positions()));
+            }
         }
+        long startMillis = hasStoredWindows
+                ? 0
+                : getStoredTime().plus(DOWNTIME.dividedBy(2)).toEpochMilli();
+        assertThat(ExportFiles.queryRows(query.formatted(files.exportTable("all.parquet"), startMillis)))
+                .containsExactly(formatTotals(positions));
+    }
+
+    private static String formatTotals(List<Window.Position> positions) {
+        return "%d|%d"
+                .formatted(
+                        positions.stream().mapToLong(Window.Position::sentCount).sum(),
+                        positions.stream()
+                                .mapToLong(position -> position.received().longValueExact())
+                                .sum());
     }
 
     @Test
@@ -412,6 +431,10 @@ abstract class StoredStateChecks {
         return api;
     }
 
+    public List<String> getKeyPrefixes() {
+        return expectations.keyPrefixes();
+    }
+
     public Instant getStoredTime() {
         return Instant.ofEpochMilli(expectations.timeMillis());
     }
@@ -490,6 +513,16 @@ abstract class StoredStateChecks {
 
     private boolean isStepStored(JsonNode transfer, String stepName) {
         return getStepTime(transfer, stepName).isBefore(getStoredTime());
+    }
+
+    private Instant readCreditEntryTime(JsonNode transfer) throws Exception {
+        return api.fetchJson("/v1/accounts/" + transfer.get("payee") + "/entries?limit=1000")
+                .get("entries")
+                .valueStream()
+                .filter(entry -> transfer.get("id").equals(entry.get("transfer_id")))
+                .map(entry -> Instant.parse(entry.get("time").asText()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static Instant getStepTime(JsonNode transfer, String stepName) {

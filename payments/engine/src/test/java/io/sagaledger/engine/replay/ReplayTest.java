@@ -31,7 +31,14 @@ class ReplayTest {
                                 "level2-replay.zip:/upgraded",
                                 "level3-replay.zip:/upgraded",
                                 "level4-replay.zip:/upgraded"),
-                        List.of("level4-replay.zip:/recovered"))
+                        List.of("level4-replay.zip:/recovered"),
+                        List.of(
+                                "level1-replay.zip:/",
+                                "level2-replay.zip:/upgraded",
+                                "level3-replay.zip:/upgraded",
+                                "level4-replay.zip:/upgraded",
+                                "level5-replay.zip:/upgraded"),
+                        List.of("level5-replay.zip:/recovered"))
                 .flatMap(parts -> IntStream.range(0, GROUP_COUNT).mapToObj(shard -> Arguments.of(parts, shard)));
     }
 
@@ -69,7 +76,7 @@ class ReplayTest {
 
     /** A checkpoint of a replayed level has no version of its own, so it must keep the released layout. */
     @ParameterizedTest
-    @CsvSource({"3, 0", "3, 1", "3, 2", "3, 3", "4, 0", "4, 1", "4, 2", "4, 3"})
+    @CsvSource({"3, 0", "3, 1", "3, 2", "3, 3", "4, 0", "4, 1", "4, 2", "4, 3", "5, 0", "5, 1", "5, 2", "5, 3"})
     void writesSnapshotsWithReleasedBytes(int level, int shard) throws IOException {
         Transcript transcript = Transcript.readFrom(List.of("level%d-replay.zip:/recovered".formatted(level)), shard);
         ReplayedShard replayed = new ReplayedShard(transcript);
