@@ -123,7 +123,10 @@ final class TestWorker implements WriteCall {
     public void submitWrite(MachineRequest write, Predicate<ResponseRow> isFinal, Consumer<MachineResponse> callback) {
         RequestRow companion = PaymentProtocol.INSTANCE
                 .getWriteLookup()
-                .createCompanion(RequestRow.of(principal, write, 0, RequestFormat.INSTANCE), TestCluster.SHARDING);
+                .createCompanion(
+                        RequestRow.of(principal, write, 0, RequestFormat.INSTANCE),
+                        TestCluster.SHARDING,
+                        cluster.getOwner(((Request) write).getShard(TestCluster.SHARDING)).machine);
         if (companion != null) {
             submitRequest(companion.decodeRequest(RequestFormat.INSTANCE), _ -> {});
         }

@@ -97,6 +97,22 @@ class TransactionIdTest {
                 .isEqualTo(TransferState.COMPLETED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresAnotherBanksClaimForThePayer(boolean grantPrecedesTransfer) {
+        pay(createPayment(PAYER, ID));
+        TestWorker duplicate = startPayment(createPayment(OTHER_PAYER, ID));
+        if (!grantPrecedesTransfer) {
+            duplicate.executeRequest(CreateTransfer.class);
+        }
+
+        assertProblem(
+                new TestWorker(cluster, receiver, createPayment(OTHER_PAYER, ID)).runUntilIdle(), ErrorCode.FORBIDDEN);
+
+        assertThat(duplicate.awaitTransfer().reason()).isEqualTo(Reason.DUPLICATE_TRANSACTION);
+        cluster.assertBalances(PAYEE, AMOUNT, 0);
+    }
+
     @Test
     void tellsIdsWithCollidingKeyHashesApart() {
         List<TestWorker> unclaimed = IntStream.range(0, 12)

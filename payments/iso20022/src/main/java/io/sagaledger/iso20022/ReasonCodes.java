@@ -1,6 +1,7 @@
 package io.sagaledger.iso20022;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import java.util.Locale;
@@ -65,11 +66,13 @@ public final class ReasonCodes {
     }
 
     /**
-     * Returns the report for a request that got {@code error}. A temporary error gives {@code PENDING}: this attempt or an earlier one may have
+     * Returns the report for a request that got {@code error}. A temporary error or a missing debit gives {@code PENDING}: this attempt or an earlier one may have
      * settled, and a bank that reads {@code RJCT} releases the payer's funds.
      */
     public static StatusReport toStatusReport(PaymentReference payment, Response.Problem problem) {
-        StatusReport report = toStatusReport(payment, problem.code());
+        StatusReport report = Problems.mayHaveMovedMoney(problem)
+                ? createPendingReport(payment, problem.code())
+                : toStatusReport(payment, problem.code());
         String fieldCode = report.status() == PaymentStatus.REJECTED && problem.field() != null
                 ? findFieldCode(problem.field())
                 : null;
@@ -102,8 +105,7 @@ public final class ReasonCodes {
                     NO_QUORUM,
                     ARCHIVE_UNAVAILABLE,
                     QUOTA_EXCEEDED,
-                    CAPACITY_EXCEEDED ->
-                new StatusReport(payment, PaymentStatus.PENDING, new StatusReason("ED06", error.getApiName()));
+                    CAPACITY_EXCEEDED -> createPendingReport(payment, error);
             case INVALID_REQUEST -> createRejection(payment, INVALID_FORMAT, error);
             case FORBIDDEN -> createRejection(payment, "AG01", error);
             case ACCOUNT_NOT_FOUND -> createRejection(payment, "AC01", error);
@@ -126,6 +128,10 @@ public final class ReasonCodes {
                     ALIAS_EXISTS,
                     CURSOR_EXPIRED -> createRejection(payment, "MS03", error);
         };
+    }
+
+    private static StatusReport createPendingReport(PaymentReference payment, ErrorCode error) {
+        return new StatusReport(payment, PaymentStatus.PENDING, new StatusReason("ED06", error.getApiName()));
     }
 
     private static StatusReport createRejection(PaymentReference payment, String code, ErrorCode error) {

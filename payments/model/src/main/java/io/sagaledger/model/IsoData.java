@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param returnKey identifies the pacs.004 that caused the refund or accepted the recall, or the camt.029 that rejected it
  * @param notifiesPayer whether the payer's participant gets a notice of any outcome
  * @param paymentDetails the encoded parties and remittance, which only the payee's participant needs. A terminal transfer has none.
+ * @param detailsHash of the agents, the parties' names and the remittance of a pacs.008, or {@link #NO_DETAILS_HASH} below feature level 6
+ * @param creditorAgentId the participant that must hold the payee's alias, or 0 for any. Only the worker that resolves the alias gets it.
  */
 @SuppressWarnings("ArrayRecordComponent") // The array is never modified, and equals compares its content.
 public record IsoData(
@@ -26,7 +28,10 @@ public record IsoData(
         @Nullable String originalReference,
         @Nullable String returnKey,
         boolean notifiesPayer,
-        byte[] paymentDetails) {
+        byte[] paymentDetails,
+        long detailsHash,
+        int creditorAgentId) {
+    public static final long NO_DETAILS_HASH = 0;
     public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, null, false, new byte[0]);
 
     /** The {@code returnKey} of a recall whose accept a forced recovery has lost, so that it is unknown whether a pacs.004 was that accept. */
@@ -34,8 +39,21 @@ public record IsoData(
 
     private static final int TYPICAL_IDENTIFIER_BYTES = 64;
 
-    public IsoData withoutPaymentDetails() {
-        return new IsoData(
+    private static final int NOTIFIES_PAYER_FLAG = 1;
+    private static final int DETAILS_HASH_FLAG = 2;
+    private static final int CREDITOR_AGENT_FLAG = 4;
+
+    public IsoData(
+            @Nullable String messageId,
+            int messageVersion,
+            @Nullable String instructionId,
+            @Nullable UUID uetr,
+            @Nullable String originalTransactionId,
+            @Nullable String originalReference,
+            @Nullable String returnKey,
+            boolean notifiesPayer,
+            byte[] paymentDetails) {
+        this(
                 messageId,
                 messageVersion,
                 instructionId,
@@ -44,7 +62,53 @@ public record IsoData(
                 originalReference,
                 returnKey,
                 notifiesPayer,
-                EMPTY.paymentDetails);
+                paymentDetails,
+                NO_DETAILS_HASH,
+                0);
+    }
+
+    public IsoData withoutPaymentDetails() {
+        return copyWith(returnKey, notifiesPayer, EMPTY.paymentDetails, detailsHash, creditorAgentId);
+    }
+
+    public IsoData withPayerNotice() {
+        return copyWith(returnKey, true, paymentDetails, detailsHash, creditorAgentId);
+    }
+
+    public IsoData withDetailsHash(long hash) {
+        return copyWith(returnKey, notifiesPayer, paymentDetails, hash, creditorAgentId);
+    }
+
+    public IsoData withCreditorAgent(int participantId) {
+        return copyWith(returnKey, notifiesPayer, paymentDetails, detailsHash, participantId);
+    }
+
+    private IsoData copyWith(
+            @Nullable String newReturnKey,
+            boolean newNotifiesPayer,
+            byte[] newDetails,
+            long newDetailsHash,
+            int newCreditorAgentId) {
+        return new IsoData(
+                messageId,
+                messageVersion,
+                instructionId,
+                uetr,
+                originalTransactionId,
+                originalReference,
+                newReturnKey,
+                newNotifiesPayer,
+                newDetails,
+                newDetailsHash,
+                newCreditorAgentId);
+    }
+
+    /** Returns whether this and {@code other} can belong to copies of one transaction of a pacs.008. A copy may have another header. */
+    public boolean isSamePayment(IsoData other) {
+        return Objects.equals(uetr, other.uetr)
+                && (detailsHash == other.detailsHash
+                        || detailsHash == NO_DETAILS_HASH
+                        || other.detailsHash == NO_DETAILS_HASH);
     }
 
     /** Returns the data of a refund or a recall of {@code original}, or null if no bank has an identifier of its own for that. */
@@ -67,16 +131,7 @@ public record IsoData(
     }
 
     public IsoData withReturnKey(String key) {
-        return new IsoData(
-                messageId,
-                messageVersion,
-                instructionId,
-                uetr,
-                originalTransactionId,
-                originalReference,
-                key,
-                notifiesPayer,
-                paymentDetails);
+        return copyWith(key, notifiesPayer, paymentDetails, detailsHash, creditorAgentId);
     }
 
     public int estimateEncodedBytes() {
@@ -94,21 +149,39 @@ public record IsoData(
         writer.writeNullableString(originalTransactionId);
         writer.writeNullableString(originalReference);
         writer.writeNullableString(returnKey);
-        writer.writeBoolean(notifiesPayer);
+        writer.writeByte((notifiesPayer ? NOTIFIES_PAYER_FLAG : 0)
+                | (detailsHash == NO_DETAILS_HASH ? 0 : DETAILS_HASH_FLAG)
+                | (creditorAgentId == 0 ? 0 : CREDITOR_AGENT_FLAG));
         writer.writeBytes(paymentDetails);
+        if (detailsHash != NO_DETAILS_HASH) {
+            writer.writeLong(detailsHash);
+        }
+        if (creditorAgentId != 0) {
+            writer.writeVarLong(creditorAgentId);
+        }
     }
 
     public static IsoData readFrom(ByteReader reader) {
+        String messageId = reader.readNullableString();
+        int messageVersion = reader.readVarInt();
+        String instructionId = reader.readNullableString();
+        UUID uetr = reader.readNullable(source -> new UUID(source.readLong(), source.readLong()));
+        String originalTransactionId = reader.readNullableString();
+        String originalReference = reader.readNullableString();
+        String returnKey = reader.readNullableString();
+        int flags = reader.readByte();
         return new IsoData(
-                reader.readNullableString(),
-                reader.readVarInt(),
-                reader.readNullableString(),
-                reader.readNullable(source -> new UUID(source.readLong(), source.readLong())),
-                reader.readNullableString(),
-                reader.readNullableString(),
-                reader.readNullableString(),
-                reader.readBoolean(),
-                reader.readBytes());
+                messageId,
+                messageVersion,
+                instructionId,
+                uetr,
+                originalTransactionId,
+                originalReference,
+                returnKey,
+                (flags & NOTIFIES_PAYER_FLAG) != 0,
+                reader.readBytes(),
+                (flags & DETAILS_HASH_FLAG) == 0 ? NO_DETAILS_HASH : reader.readLong(),
+                (flags & CREDITOR_AGENT_FLAG) == 0 ? 0 : reader.readVarInt());
     }
 
     private byte[] encode() {

@@ -33,6 +33,21 @@ public final class Problems {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.TRANSFER_NOT_FOUND;
     }
 
+    /** Returns whether the request that got {@code problem}, or an earlier attempt of it, may have moved money. Only other problems reject a message. */
+    public static boolean mayHaveMovedMoney(Response.Problem problem) {
+        return problem.awaitsRepair()
+                || switch (problem.code()) {
+                    case UNAUTHORIZED,
+                            OUTCOME_UNKNOWN,
+                            OVERLOADED,
+                            NO_QUORUM,
+                            ARCHIVE_UNAVAILABLE,
+                            QUOTA_EXCEEDED,
+                            CAPACITY_EXCEEDED -> true;
+                    default -> false;
+                };
+    }
+
     public static boolean isOverloaded(View view) {
         return view instanceof Response.Problem problem && problem.code() == ErrorCode.OVERLOADED;
     }

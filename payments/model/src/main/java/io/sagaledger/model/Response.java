@@ -37,8 +37,13 @@ public sealed interface Response extends MachineResponse, View {
             String detail,
             @Nullable String field,
             boolean definitive,
-            @Nullable Subject subject) implements Response {
+            @Nullable Subject subject,
+            boolean awaitsRepair)
+            implements Response {
         public record Subject(long payer, long sequence) {
+            /** Encodes an absent subject that further fields follow. */
+            static final Subject NONE = new Subject(0, 0);
+
             void writeTo(ByteWriter writer) {
                 writer.writeVarLong(payer);
                 writer.writeVarLong(sequence);
@@ -47,6 +52,11 @@ public sealed interface Response extends MachineResponse, View {
             static Subject readFrom(ByteReader reader) {
                 return new Subject(reader.readVarLong(), reader.readVarLong());
             }
+        }
+
+        public Problem(
+                ErrorCode code, String detail, @Nullable String field, boolean definitive, @Nullable Subject subject) {
+            this(code, detail, field, definitive, subject, false);
         }
 
         public Problem(ErrorCode code, String detail, @Nullable String field, boolean definitive) {
@@ -63,6 +73,11 @@ public sealed interface Response extends MachineResponse, View {
 
         public static Problem ofInvalidField(String field, String detail) {
             return new Problem(ErrorCode.INVALID_REQUEST, detail, field);
+        }
+
+        /** Returns the problem of a request whose earlier attempt may have credited its payee, before a forced recovery lost the debit. */
+        public static Problem ofMissingDebit(String detail) {
+            return new Problem(ErrorCode.INVALID_STATE, detail, null, false, null, true);
         }
 
         @Override
@@ -435,6 +450,11 @@ public sealed interface Response extends MachineResponse, View {
      * @param version exceeds that of the claim which this one has replaced
      */
     record Claim(int participantId, long account, long anchorMillis, int version) implements Response {
+        /** Returns the first log time at which no holder can start. */
+        public long getWindowEndMillis() {
+            return anchorMillis + TransactionIds.WINDOW_AFTER_MILLIS + 1;
+        }
+
         public boolean coversTransfer(long payer, long startMillis) {
             return payer == account && TransactionIds.isInWindow(anchorMillis, startMillis);
         }
@@ -448,6 +468,41 @@ public sealed interface Response extends MachineResponse, View {
 
         public static Claim readFields(ByteReader reader) {
             return new Claim(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+        }
+    }
+
+    /**
+     * What was decided about a message, for all of its copies.
+     *
+     * @param rejection why the message moves no money, or null
+     * @param transferId the transfer that the message started or acts on, or null
+     * @param value its meaning depends on the kind of the message
+     * @param creationMillis the message's creation time, or 0
+     */
+    record MessageOutcome(
+            @Nullable Problem rejection, @Nullable TransferId transferId, long value, long creationMillis)
+            implements Response {
+        public static MessageOutcome ofRejection(Problem rejection) {
+            return new MessageOutcome(rejection, null, 0, 0);
+        }
+
+        public static MessageOutcome ofTransfer(TransferId transferId) {
+            return new MessageOutcome(null, transferId, 0, 0);
+        }
+
+        public void writeFields(ByteWriter writer) {
+            writer.writeNullable(rejection, ResponseCodec::writeResponse);
+            writer.writeNullable(transferId, TransferId::writeTo);
+            writer.writeSignedVarLong(value);
+            writer.writeSignedVarLong(creationMillis);
+        }
+
+        public static MessageOutcome readFields(ByteReader reader) {
+            return new MessageOutcome(
+                    reader.readNullable(ResponseCodec::readProblem),
+                    reader.readNullable(TransferId::readFrom),
+                    reader.readSignedVarLong(),
+                    reader.readSignedVarLong());
         }
     }
 

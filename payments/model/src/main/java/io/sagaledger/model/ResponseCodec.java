@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.ResponseRow;
+import java.util.Objects;
 
 /** The binary form of a {@link Response} in frames: a type code and a length, then the components in order. */
 public final class ResponseCodec {
@@ -49,6 +50,7 @@ public final class ResponseCodec {
     private static final int ALIAS_PAGE = 228;
     private static final int ALIAS_ATTESTATION = 229;
     private static final int CLAIM = 235;
+    private static final int MESSAGE_OUTCOME = 239;
 
     private ResponseCodec() {}
 
@@ -85,6 +87,7 @@ public final class ResponseCodec {
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
             case Response.Claim _ -> CLAIM;
+            case Response.MessageOutcome _ -> MESSAGE_OUTCOME;
             case Response.AccountProfile _ -> ACCOUNT_PROFILE;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.Attestation _ -> ATTESTATION;
@@ -108,17 +111,7 @@ public final class ResponseCodec {
         switch (response) {
             case Response.Transfer value -> writeTransfer(value, writer);
             case Response.Account value -> writeAccount(value, writer);
-            case Response.Problem value -> {
-                writer.writeCode(value.code());
-                writer.writeString(value.detail());
-                writer.writeNullableString(value.field());
-                if (value.definitive() || value.subject() != null) {
-                    writer.writeBoolean(value.definitive());
-                }
-                if (value.subject() != null) {
-                    value.subject().writeTo(writer);
-                }
-            }
+            case Response.Problem value -> writeProblem(value, writer);
             case Response.EntryPage value -> {
                 writer.writeList(value.entries(), AccountEntry::writeTo);
                 writer.writeVarLong(value.nextCursor());
@@ -225,6 +218,7 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.participantId());
             }
             case Response.Claim value -> value.writeFields(writer);
+            case Response.MessageOutcome value -> value.writeFields(writer);
             case Response.RefundTotal value -> value.writeFields(writer);
             case Response.AccruedFees value -> {
                 writer.writeString(value.currency());
@@ -269,13 +263,7 @@ public final class ResponseCodec {
         return switch (typeCode) {
             case TRANSFER -> readTransfer(reader);
             case ACCOUNT -> readAccount(reader);
-            case PROBLEM ->
-                new Response.Problem(
-                        reader.readCode(ErrorCode.CODES),
-                        reader.readString(),
-                        reader.readNullableString(),
-                        reader.hasRemaining() && reader.readBoolean(),
-                        reader.hasRemaining() ? Response.Problem.Subject.readFrom(reader) : null);
+            case PROBLEM -> readProblemBody(reader);
             case ENTRY_PAGE ->
                 new Response.EntryPage(
                         reader.readList(AccountEntry::readFrom), reader.readVarLong(), reader.readBoolean());
@@ -337,6 +325,7 @@ public final class ResponseCodec {
             case ALIAS_ATTESTATION -> Response.AliasAttestation.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case ACCOUNT_PROFILE -> new Response.AccountProfile(reader.readString(), reader.readVarInt());
+            case MESSAGE_OUTCOME -> Response.MessageOutcome.readFields(reader);
             case CLAIM -> Response.Claim.readFields(reader);
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
@@ -418,6 +407,49 @@ public final class ResponseCodec {
                 TransferAttributes.readFrom(reader),
                 reader.readBoolean(),
                 reader.readVarInt());
+    }
+
+    /** A release ignores the trailing fields that it does not know. */
+    private static void writeProblem(Response.Problem problem, ByteWriter writer) {
+        writer.writeCode(problem.code());
+        writer.writeString(problem.detail());
+        writer.writeNullableString(problem.field());
+        boolean writesSubject = problem.subject() != null || problem.awaitsRepair();
+        if (problem.definitive() || writesSubject) {
+            writer.writeBoolean(problem.definitive());
+        }
+        if (writesSubject) {
+            Objects.requireNonNullElse(problem.subject(), Response.Problem.Subject.NONE)
+                    .writeTo(writer);
+        }
+        if (problem.awaitsRepair()) {
+            writer.writeBoolean(true);
+        }
+    }
+
+    /** Reads what {@link #writeResponse} wrote for a problem. */
+    static Response.Problem readProblem(ByteReader reader) {
+        int typeCode = reader.readByte();
+        if (typeCode != PROBLEM) {
+            throw new MalformedDataException("typeCode=%d is not that of a problem".formatted(typeCode));
+        }
+        return readProblemBody(reader.readSlice());
+    }
+
+    private static Response.Problem readProblemBody(ByteReader reader) {
+        ErrorCode code = reader.readCode(ErrorCode.CODES);
+        String detail = reader.readString();
+        String field = reader.readNullableString();
+        boolean definitive = reader.hasRemaining() && reader.readBoolean();
+        Response.Problem.Subject subject = reader.hasRemaining() ? Response.Problem.Subject.readFrom(reader) : null;
+        boolean awaitsRepair = reader.hasRemaining() && reader.readBoolean();
+        return new Response.Problem(
+                code,
+                detail,
+                field,
+                definitive,
+                awaitsRepair && Response.Problem.Subject.NONE.equals(subject) ? null : subject,
+                awaitsRepair);
     }
 
     private static void writeTotals(Response.Audit.Totals totals, ByteWriter writer) {

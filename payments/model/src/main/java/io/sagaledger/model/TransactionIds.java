@@ -20,6 +20,10 @@ public final class TransactionIds {
     public static final Response.Problem CLAIM_CHECK_REQUIRED =
             new Response.Problem(ErrorCode.CONFLICT, "The claim of the transaction_id must be checked first.");
 
+    /** Refuses a claim that must be repeated with its {@code contentHash}. No client sees it. */
+    public static final Response.Problem CONTENT_HASH_REQUIRED =
+            new Response.Problem(ErrorCode.CONFLICT, "A claim of this transaction_id needs the hash of its request.");
+
     private TransactionIds() {}
 
     /** Returns the required {@code transaction_id}. */

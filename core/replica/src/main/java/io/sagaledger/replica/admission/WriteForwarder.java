@@ -156,9 +156,11 @@ public final class WriteForwarder {
     private final class QueueHandler implements FairQueue.Handler {
         @Override
         public void onAdmitted(RequestRow write, int sink, long callId, SenderLoad sender) {
-            RequestRow companion = context.getProtocol()
-                    .getWriteLookup()
-                    .createCompanion(write, context.getTopology().sharding());
+            RequestRow companion = replica.isServing()
+                    ? context.getProtocol()
+                            .getWriteLookup()
+                            .createCompanion(write, context.getTopology().sharding(), machine.get())
+                    : null;
             forwardWrite(write, sink, callId, sender, context.getNowNanos());
             if (companion != null) {
                 companionRouter.accept(companion);

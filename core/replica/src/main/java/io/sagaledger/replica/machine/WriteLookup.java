@@ -12,8 +12,10 @@ public interface WriteLookup {
     /**
      * Returns a write of another shard that should commit beside {@code write}, or null. It is sent when a replica admits {@code write}, so a
      * queue can neither separate the two nor refuse only {@code write}. Nobody gets its response.
+     *
+     * @param machine that replica's, which may lag
      */
-    default @Nullable RequestRow createCompanion(RequestRow write, Sharding sharding) {
+    default @Nullable RequestRow createCompanion(RequestRow write, Sharding sharding, ReplicatedStateMachine machine) {
         return null;
     }
 

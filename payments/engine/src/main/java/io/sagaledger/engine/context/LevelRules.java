@@ -307,6 +307,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_5);
     }
 
+    /** Returns whether the grant of a claim covers only the transfers of the claim's participant. */
+    public boolean bindsGrantsToParticipants() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

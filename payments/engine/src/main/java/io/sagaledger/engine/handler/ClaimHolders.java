@@ -15,16 +15,20 @@ import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.ClaimGrants;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -33,8 +37,7 @@ public final class ClaimHolders {
     private static final Response.Problem RECONCILIATION_IN_PROGRESS = new Response.Problem(
             ErrorCode.NO_QUORUM,
             "The payer's shard is being reconciled after a forced recovery. The request had no effect.");
-    private static final Response.Problem LOST_HOLDER = new Response.Problem(
-            ErrorCode.INVALID_STATE,
+    private static final Response.Problem LOST_HOLDER = Response.Problem.ofMissingDebit(
             "the transfer with this transaction_id was credited, but a forced recovery lost its record");
 
     private final MachineState state;
@@ -91,6 +94,18 @@ public final class ClaimHolders {
         return TransferResults.awaitState(context, caller, saga, request.stateMask());
     }
 
+    ApplyResult requestNotice(Caller caller, RequestOutcomeNotice request) {
+        Saga saga = state.sagas.findById(request.id());
+        if (saga == null || !caller.principal().canAccess(saga.getPayerParticipantId())) {
+            return transfers.getTransfer(caller, new GetTransfer(request.id(), true));
+        }
+        SagaDetails details = saga.getDetails();
+        IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
+        saga.setDetails(details.withAttributes(details.attributes().withIso(iso.withPayerNotice())));
+        engine.storeWaitingSaga(saga);
+        return new ApplyResult.Ready(saga.toResponse());
+    }
+
     private void continueWithClaim(Saga saga) {
         boolean isCallWithheld = !engine.mayCallEndpoint(saga);
         boolean isAtClaimStep = saga.isWaitingFor(StepKind.AWAIT_CLAIM);
@@ -136,14 +151,29 @@ public final class ClaimHolders {
         Saga saga = state.sagas.findByKey(keyHash, request.account(), request.transactionId());
         TransferRecord inMemory =
                 saga != null && isHolder.test(saga) ? saga : history.findRecentTransfer(keyHash, isHolder);
-        if (inMemory != null) {
+        Predicate<TransferRecord> isCovered = transfer -> request.claim()
+                .coversTransfer(transfer.getPayer(), transfer.getFirstStep().timeMillis());
+        if (inMemory != null && isCovered.test(inMemory)) {
             return transfers.getTransfer(caller, new GetTransfer(inMemory.getId(), request.confirmed()));
         }
         Principal principal = caller.principal();
+        ApplyResult memoryResult = inMemory == null ? null : TransferQueries.showIfVisible(inMemory, principal);
         Response.Problem absence = describeAbsence(principal, request.claim(), keyHash);
         int shard = context.getShard();
         return new ApplyResult.Deferred(reader -> {
-            TransferRecord holder = TransferRecords.findNewest(reader, shard, keyHash, minTimeMillis, isHolder);
+            // The account may have reused the id. Only a forced recovery leaves a holder that its claim does not cover.
+            TransferRecord holder = TransferRecords.findNewest(
+                    reader,
+                    shard,
+                    keyHash,
+                    request.claim().anchorMillis() - TransactionIds.WINDOW_BEFORE_MILLIS,
+                    isHolder.and(isCovered));
+            if (holder == null && memoryResult != null) {
+                return memoryResult;
+            }
+            if (holder == null) {
+                holder = TransferRecords.findNewest(reader, shard, keyHash, minTimeMillis, isHolder);
+            }
             return holder == null ? new ApplyResult.Ready(absence) : TransferQueries.showIfVisible(holder, principal);
         });
     }

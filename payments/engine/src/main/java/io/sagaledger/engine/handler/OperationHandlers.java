@@ -58,7 +58,10 @@ import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
 import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.model.operation.transaction.GetMessageOutcome;
+import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
+import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -107,6 +110,7 @@ public final class OperationHandlers {
     private final FencedWrites fencedWrites;
     private final RecallLookup recallLookup;
     private final TransactionClaims claims;
+    private final MessageOutcomes outcomes;
     private final ClaimHolders claimHolders;
     private final AuditLog auditLog;
     private final TransferGroups groups;
@@ -131,7 +135,8 @@ public final class OperationHandlers {
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
         claimHolders = new ClaimHolders(state, history, engine, transfers);
-        claims = new TransactionClaims(state, history, claimHolders);
+        outcomes = new MessageOutcomes(state, history);
+        claims = new TransactionClaims(state, history, claimHolders, outcomes);
         var historyQueries = new HistoryQueries(state);
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
@@ -156,6 +161,9 @@ public final class OperationHandlers {
         addHandler(GetClaim.SPEC, claims::getClaim);
         addHandler(FindClaimHolder.SPEC, claimHolders::findHolder);
         addHandler(ResolveClaim.SPEC, claimHolders::resolveClaim);
+        addHandler(StoreMessageOutcome.SPEC, outcomes::storeOutcome);
+        addHandler(GetMessageOutcome.SPEC, outcomes::getOutcome);
+        addHandler(RequestOutcomeNotice.SPEC, claimHolders::requestNotice);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
         addHandler(VoidHold.SPEC, decisions::voidHold);
@@ -269,6 +277,7 @@ public final class OperationHandlers {
         return switch (write) {
             case FencedWrite _ -> fencedWrites;
             case ClaimTransaction _ -> claims;
+            case StoreMessageOutcome _ -> outcomes;
             case CreateRecall _ -> recallLookup;
             default -> keys;
         };

@@ -5,6 +5,7 @@ import io.sagaledger.engine.history.ClaimRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.ClaimGrant;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.ClaimGrants;
 import io.sagaledger.model.ClaimResponseRow;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Problems;
@@ -14,6 +15,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.model.operation.transaction.MessageKey;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
@@ -28,9 +30,11 @@ final class TransactionClaims implements KeyScope {
     private final MachineContext context;
     private final HistoryAppender history;
     private final ClaimHolders holders;
+    private final MessageOutcomes outcomes;
     private final ClaimGrant workingGrant = ClaimGrant.createWorkingCopy();
 
-    TransactionClaims(MachineState state, HistoryAppender history, ClaimHolders holders) {
+    TransactionClaims(MachineState state, HistoryAppender history, ClaimHolders holders, MessageOutcomes outcomes) {
+        this.outcomes = outcomes;
         this.state = state;
         this.history = history;
         this.holders = holders;
@@ -48,11 +52,12 @@ final class TransactionClaims implements KeyScope {
                 request.replacedVersion() + 1);
         history.appendClaim(hashKey(request), request.transactionId(), claim);
         state.capacity.recordClaim(request.participantId());
-        if (!request.hasStartedTransfer()) {
+        // A grant does not name the content, so it could reach the transfer of a rejected message with the same id.
+        if (!request.hasStartedTransfer() && request.contentHash() == ClaimTransaction.NO_CONTENT) {
             sendGrant(workingGrant.setClaim(
                     claim.account(),
                     context.hashKey(claim.account(), request.transactionId()),
-                    TransactionIds.computeFingerprint(request.transactionId()),
+                    ClaimGrants.computeFingerprint(context, request.participantId(), request.transactionId()),
                     claim.anchorMillis()));
         }
         if (!caller.awaitsResult()) {
@@ -80,16 +85,20 @@ final class TransactionClaims implements KeyScope {
 
     @Override
     public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
-        if (!mightContain.test(keyHash)) {
+        var request = (ClaimTransaction) write;
+        boolean mayHaveOutcomes = mightContain.test(MessageOutcomes.hashKey(keyHash, MessageKey.MARKER_HASH));
+        if (!mayHaveOutcomes && !mightContain.test(keyHash)) {
             return KeyUsage.Known.UNUSED;
         }
-        var request = (ClaimTransaction) write;
         Response.Claim recent = findRecentClaim(request);
-        if (recent != null) {
-            return blocksRequest(recent, request) ? KeyUsage.Known.USED : KeyUsage.Known.UNUSED;
+        if (blocksRequest(recent, request)) {
+            return KeyUsage.Known.USED;
         }
-        Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(request);
-        return new KeyUsage.Unknown(reader -> blocksRequest(lookup.apply(reader), request));
+        if (recent != null && !mayHaveOutcomes) {
+            return KeyUsage.Known.UNUSED;
+        }
+        Function<HistoryReader, @Nullable Response> lookup = prepareRefusalLookup(request);
+        return new KeyUsage.Unknown(reader -> lookup.apply(reader) != null);
     }
 
     private static boolean blocksRequest(Response.@Nullable Claim newest, ClaimTransaction request) {
@@ -105,17 +114,35 @@ final class TransactionClaims implements KeyScope {
     public ApplyResult resolveRetry(Principal principal, Request write) {
         var request = (ClaimTransaction) write;
         Response.Claim recent = findRecentClaim(request);
-        if (recent != null) {
-            return answerRetry(recent, request);
+        // Only a started transfer gets its grant from this response.
+        if (recent != null && blocksRequest(recent, request) && !request.hasStartedTransfer()) {
+            return new ApplyResult.Ready(recent);
         }
-        Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(request);
-        return new ApplyResult.Deferred(reader -> answerRetry(lookup.apply(reader), request));
+        Function<HistoryReader, @Nullable Response> lookup = prepareRefusalLookup(request);
+        return new ApplyResult.Deferred(reader -> {
+            Response refusal = lookup.apply(reader);
+            return refusal == null ? new ApplyResult.Resubmit(false) : new ApplyResult.Ready(refusal);
+        });
     }
 
-    private static ApplyResult answerRetry(Response.@Nullable Claim newest, ClaimTransaction request) {
-        return newest != null && blocksRequest(newest, request)
-                ? new ApplyResult.Ready(newest)
-                : new ApplyResult.Resubmit(false);
+    /** The result finds the response to a claim that must not be stored, or null, on any thread. */
+    private Function<HistoryReader, @Nullable Response> prepareRefusalLookup(ClaimTransaction request) {
+        var key = new MessageKey(request.participantId(), request.transactionId(), request.contentHash());
+        boolean hasContent = request.contentHash() != ClaimTransaction.NO_CONTENT;
+        Function<HistoryReader, Response.@Nullable MessageOutcome> outcomeLookup =
+                outcomes.prepareLookup(hasContent ? key : key.toMarkerKey());
+        Function<HistoryReader, Response.@Nullable Claim> claimLookup =
+                prepareLookup(request.participantId(), request.transactionId());
+        return reader -> {
+            // The history can grow between the reads. In this order, no claim that follows an outcome is returned
+            // without that.
+            Response.Claim newest = claimLookup.apply(reader);
+            Response.MessageOutcome outcome = outcomeLookup.apply(reader);
+            if (outcome != null) {
+                return hasContent ? outcome : TransactionIds.CONTENT_HASH_REQUIRED;
+            }
+            return blocksRequest(newest, request) ? newest : null;
+        };
     }
 
     private Response.@Nullable Claim findRecentClaim(ClaimTransaction request) {
@@ -124,14 +151,12 @@ final class TransactionClaims implements KeyScope {
     }
 
     /** The result finds the newest unexpired claim, on any thread. */
-    private Function<HistoryReader, Response.@Nullable Claim> prepareLookup(ClaimTransaction request) {
-        long keyHash = hashKey(request);
+    private Function<HistoryReader, Response.@Nullable Claim> prepareLookup(
+            int participantId, PackedKey transactionId) {
+        long keyHash = ClaimRecord.hashKey(context.getKeyHasher(), participantId, transactionId);
         long cutoffMillis = state.getClaimCutoffMillis();
         return reader -> ClaimRecord.findFirst(
-                reader.findByKeyHash(keyHash, cutoffMillis),
-                request.participantId(),
-                request.transactionId(),
-                cutoffMillis);
+                reader.findByKeyHash(keyHash, cutoffMillis), participantId, transactionId, cutoffMillis);
     }
 
     ApplyResult getClaim(Caller caller, GetClaim request) {
@@ -148,10 +173,18 @@ final class TransactionClaims implements KeyScope {
         int participantId = participant == null ? request.participantId() : participant.id();
         PackedKey id = request.transactionId();
         long keyHash = ClaimRecord.hashKey(context.getKeyHasher(), participantId, id);
+        long cutoffMillis = request.skipsExpired() ? state.getClaimCutoffMillis() : Long.MIN_VALUE;
         Response.Claim recent =
-                request.skipCount() == 0 ? history.findRecentClaim(keyHash, participantId, id, Long.MIN_VALUE) : null;
+                request.skipCount() == 0 ? history.findRecentClaim(keyHash, participantId, id, cutoffMillis) : null;
         if (recent != null) {
             return new ApplyResult.Ready(recent);
+        }
+        if (request.skipsExpired()) {
+            Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(participantId, id);
+            return new ApplyResult.Deferred(reader -> {
+                Response.Claim claim = lookup.apply(reader);
+                return new ApplyResult.Ready(claim == null ? Problems.TRANSFER_NOT_FOUND : claim);
+            });
         }
         return new ApplyResult.Deferred(reader -> {
             int[] remainingSkipCount = {request.skipCount()};

@@ -179,6 +179,14 @@ public final class HistoryAppender {
         return ClaimRecord.findFirst(history.findRecentRecords(keyHash), participantId, transactionId, cutoffMillis);
     }
 
+    /** Returns the size of the record in bytes. */
+    public int appendMessageOutcome(long keyHash, MessageOutcomeRecord outcome) {
+        record.clear();
+        outcome.writeTo(record);
+        appendIndexedRecord(keyHash);
+        return record.size();
+    }
+
     public void appendUpdateKey(long keyHash, UpdateKeyRecord update) {
         record.clear();
         update.writeTo(record);

@@ -71,7 +71,7 @@ public final class TimeSearch {
         return timeMillis[0] == NO_TIME ? Long.MAX_VALUE : timeMillis[0];
     }
 
-    /** Implements {@link RecordTimeReader}. It includes the operator's writes, sealed windows, claims and the keys of updates, because a shard may have no other records. */
+    /** Implements {@link RecordTimeReader}. It includes the operator's writes, sealed windows, claims, outcomes of messages and the keys of updates, because a shard may have no other records. */
     public static long readAppendMillis(HistoryRecord record) {
         if (OperatorWriteRecord.isOperatorWrite(record)) {
             return OperatorWriteRecord.readTimeMillis(record);
@@ -82,6 +82,10 @@ public final class TimeSearch {
         WindowRecord window = WindowRecord.readIfWindow(record);
         if (window != null) {
             return window.timeMillis();
+        }
+        MessageOutcomeRecord outcome = MessageOutcomeRecord.readIfOutcome(record);
+        if (outcome != null) {
+            return outcome.timeMillis();
         }
         UpdateKeyRecord update = UpdateKeyRecord.readIfUpdateKey(record);
         return update != null ? update.timeMillis() : getTimeMillis(record);

@@ -80,8 +80,7 @@ public final class LostDebits {
         if (candidates.isEmpty() || candidates.stream().anyMatch(isRetried)) {
             return null;
         }
-        return new Response.Problem(
-                ErrorCode.INVALID_STATE,
+        return Response.Problem.ofMissingDebit(
                 "transfer id=%s may have a refund that lost its debit in a forced recovery. Retry the earlier refunds with their keys first, or send a transfer instead"
                         .formatted(originalId.toApiString()));
     }
@@ -178,8 +177,7 @@ public final class LostDebits {
     }
 
     private static Response.Problem createRefusal(Loss loss, Reason refusal) {
-        return new Response.Problem(
-                ErrorCode.INVALID_STATE,
+        return Response.Problem.ofMissingDebit(
                 "transfer id=%s with this key has paid its payee and lost its debit, which fails with reason=%s. Retry it once that is resolved. The request had no effect."
                         .formatted(
                                 loss.transfer().id().toApiString(),

@@ -1,11 +1,17 @@
 package io.sagaledger.engine.runtime;
 
 import io.sagaledger.model.AttestationRow;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.api.RequestFormat;
+import io.sagaledger.model.operation.account.GetAccountProfile;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
@@ -46,14 +52,21 @@ enum PayeeLookup implements WriteLookup {
     }
 
     @Override
-    public @Nullable RequestRow createCompanion(RequestRow write, Sharding sharding) {
+    public @Nullable RequestRow createCompanion(RequestRow write, Sharding sharding, ReplicatedStateMachine machine) {
         ClaimTransaction claim = isTransfer(write)
                 ? ClaimResolution.createFirstClaim(
                         write.getPrincipal(), (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE))
                 : null;
-        return claim == null
+        return claim == null || !mayOwnAccount(write.getPrincipal(), claim.account(), machine)
                 ? null
                 : RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
+    }
+
+    /** A claim precedes the authorization of its transfer. Below level 6, its grant would cover the transfer of the account's real participant. */
+    private static boolean mayOwnAccount(Principal caller, long account, ReplicatedStateMachine machine) {
+        return machine.getFeatureLevel() >= FeatureLevel.LEVEL_6
+                || machine.executeRead(caller, new GetAccountProfile(account, false))
+                        instanceof ApplyResult.Ready(Response.AccountProfile _);
     }
 
     private static boolean isTransfer(RequestRow write) {

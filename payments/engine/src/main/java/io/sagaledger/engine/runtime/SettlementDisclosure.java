@@ -72,6 +72,7 @@ enum SettlementDisclosure implements DisclosureRules {
                     Response.AliasPage _,
                     Response.AccountProfile _,
                     Response.Claim _,
+                    Response.MessageOutcome _,
                     Response.FoundTerms _,
                     Response.KeyMatchPage _,
                     Response.GroupStatus _,

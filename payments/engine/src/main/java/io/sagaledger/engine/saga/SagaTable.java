@@ -28,7 +28,6 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaDetails;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.SettlementWindow;
-import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -244,7 +243,8 @@ public final class SagaTable {
             Saga saga = loadSaga(candidate, reusedSaga);
             return saga.isUnclaimed()
                     && saga.getPayer() == grant.getAccount()
-                    && TransactionIds.computeFingerprint(saga.getKey()) == grant.getFingerprint();
+                    && ClaimGrants.computeFingerprint(context, saga.getPayerParticipantId(), saga.getKey())
+                            == grant.getFingerprint();
         });
         return slot == SlotTable.NO_SLOT ? null : reusedSaga;
     }

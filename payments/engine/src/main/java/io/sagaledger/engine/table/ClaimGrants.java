@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.ClaimGrant;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.TransactionIds;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,9 +18,11 @@ public final class ClaimGrants {
             return new TransferKey(grant.getAccount(), grant.getKeyHash(), grant.getFingerprint());
         }
 
-        static TransferKey of(TransferRecord transfer) {
+        static TransferKey of(TransferRecord transfer, MachineContext context) {
             return new TransferKey(
-                    transfer.getPayer(), transfer.getKeyHash(), TransactionIds.computeFingerprint(transfer.getKey()));
+                    transfer.getPayer(),
+                    transfer.getKeyHash(),
+                    computeFingerprint(context, transfer.getPayerParticipantId(), transfer.getKey()));
         }
     }
 
@@ -38,6 +41,15 @@ public final class ClaimGrants {
         this.context = context;
     }
 
+    /**
+     * Returns the fingerprint by which a grant names the claim of {@code transactionId}. While two shards have different levels, their grants match
+     * no transfer, whose worker then reads the claim.
+     */
+    public static long computeFingerprint(MachineContext context, int participantId, PackedKey transactionId) {
+        return TransactionIds.computeFingerprint(transactionId)
+                + (context.getRules().bindsGrantsToParticipants() ? participantId + 1L : 0);
+    }
+
     public void addEarlyGrant(ClaimGrant grant) {
         removeExpiredGrants();
         if (coversPresentTime(grant.getAnchorMillis())) {
@@ -54,7 +66,7 @@ public final class ClaimGrants {
 
     /** Returns whether a grant covers {@code transfer}, which starts now. */
     public boolean tryTakeEarlyGrant(TransferRecord transfer) {
-        Long anchorMillis = earlyAnchors.isEmpty() ? null : earlyAnchors.remove(TransferKey.of(transfer));
+        Long anchorMillis = earlyAnchors.isEmpty() ? null : earlyAnchors.remove(TransferKey.of(transfer, context));
         return anchorMillis != null && coversPresentTime(anchorMillis);
     }
 
@@ -78,7 +90,7 @@ public final class ClaimGrants {
 
     /** Returns whether this replica has proposed a grant that covers {@code transfer}. Only the calls of endpoints may depend on it. */
     public boolean isGrantProposed(TransferRecord transfer) {
-        Long anchorMillis = proposedAnchors.isEmpty() ? null : proposedAnchors.get(TransferKey.of(transfer));
+        Long anchorMillis = proposedAnchors.isEmpty() ? null : proposedAnchors.get(TransferKey.of(transfer, context));
         return anchorMillis != null
                 && TransactionIds.isInWindow(
                         anchorMillis, transfer.getFirstStep().timeMillis());

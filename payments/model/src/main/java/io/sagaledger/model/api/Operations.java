@@ -63,7 +63,10 @@ import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
 import io.sagaledger.model.operation.transaction.GetClaim;
+import io.sagaledger.model.operation.transaction.GetMessageOutcome;
+import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
+import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -105,6 +108,9 @@ public final class Operations {
             GetClaim.SPEC,
             FindClaimHolder.SPEC,
             ResolveClaim.SPEC,
+            StoreMessageOutcome.SPEC,
+            GetMessageOutcome.SPEC,
+            RequestOutcomeNotice.SPEC,
             CreateTransferGroup.SPEC,
             GetTransferGroup.SPEC,
             AwaitGroupMovements.SPEC,

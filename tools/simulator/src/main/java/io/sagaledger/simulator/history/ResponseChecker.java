@@ -73,6 +73,7 @@ final class ResponseChecker {
                     Response.WindowPage _,
                     Response.ReleasedHolds _,
                     Response.Claim _,
+                    Response.MessageOutcome _,
                     Response.Attestation _,
                     Response.Alias _,
                     Response.AliasPage _,

@@ -41,7 +41,9 @@ import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
+import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -66,6 +68,8 @@ public final class OperatorActions {
                 && !(request instanceof FencedWrite
                         || request instanceof ClaimTransaction
                         || request instanceof ResolveClaim
+                        || request instanceof StoreMessageOutcome
+                        || request instanceof RequestOutcomeNotice
                         || request instanceof BeginLossBooking
                         || request instanceof EndLossBooking);
     }

@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Stores the claim of {@code transactionId} for {@code account}, unless the participant has an unexpired one other than
@@ -24,6 +25,8 @@ import java.util.List;
  * @param anchorMillis the start of the transfer, or {@link #NOT_STARTED}
  * @param replacedVersion that of a claim that can never have a holder, or {@link #NO_VERSION}
  * @param deadlineMillis that of the transfer's request; no claim is stored from then on
+ * @param contentHash that of the request's {@link MessageKey}, or {@link #NO_CONTENT}. An id with stored outcomes answers a claim without it with
+ *     {@code TransactionIds.CONTENT_HASH_REQUIRED}, and one whose message has an outcome with that.
  */
 public record ClaimTransaction(
         int participantId,
@@ -31,12 +34,14 @@ public record ClaimTransaction(
         long account,
         long anchorMillis,
         int replacedVersion,
-        long deadlineMillis)
+        long deadlineMillis,
+        long contentHash)
         implements Request.ForTransaction, RowOperation {
     /** The claim is anchored at its own log time, and its shard sends a grant to that of the account. */
     public static final long NOT_STARTED = 0;
 
     public static final int NO_VERSION = 0;
+    public static final long NO_CONTENT = 0;
 
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int PARTICIPANT_ID = LAYOUT.addColumn();
@@ -59,6 +64,16 @@ public record ClaimTransaction(
             Idempotency.KEYED,
             new RowDecoder<>(LAYOUT, ClaimTransaction::readFields),
             List.of());
+
+    public ClaimTransaction(
+            int participantId,
+            PackedKey transactionId,
+            long account,
+            long anchorMillis,
+            int replacedVersion,
+            long deadlineMillis) {
+        this(participantId, transactionId, account, anchorMillis, replacedVersion, deadlineMillis, NO_CONTENT);
+    }
 
     public boolean hasStartedTransfer() {
         return anchorMillis != NOT_STARTED;
@@ -85,19 +100,26 @@ public record ClaimTransaction(
         target.set(REPLACED_VERSION, replacedVersion);
         target.set(DEADLINE_MILLIS, deadlineMillis == CreateTransfer.NO_DEADLINE ? 0 : deadlineMillis);
         String text = transactionId.text();
-        if (text != null) {
-            target.writeTail(tail -> tail.writeString(text));
+        if (text != null || contentHash != NO_CONTENT) {
+            target.writeTail(tail -> {
+                // No transaction id is empty.
+                tail.writeString(Objects.requireNonNullElse(text, ""));
+                if (contentHash != NO_CONTENT) {
+                    tail.writeLong(contentHash);
+                }
+            });
         }
     }
 
     private static ClaimTransaction readFields(Row row, ByteReader tail) {
+        String text = tail.hasRemaining() ? tail.readString() : "";
         return new ClaimTransaction(
                 row.getInt(PARTICIPANT_ID),
-                new PackedKey(
-                        row.get(ID_HIGH_BITS), row.get(ID_LOW_BITS), tail.hasRemaining() ? tail.readString() : null),
+                new PackedKey(row.get(ID_HIGH_BITS), row.get(ID_LOW_BITS), text.isEmpty() ? null : text),
                 row.get(ACCOUNT),
                 row.get(ANCHOR_MILLIS),
                 row.getInt(REPLACED_VERSION),
-                row.get(DEADLINE_MILLIS) == 0 ? CreateTransfer.NO_DEADLINE : row.get(DEADLINE_MILLIS));
+                row.get(DEADLINE_MILLIS) == 0 ? CreateTransfer.NO_DEADLINE : row.get(DEADLINE_MILLIS),
+                tail.hasRemaining() ? tail.readLong() : NO_CONTENT);
     }
 }

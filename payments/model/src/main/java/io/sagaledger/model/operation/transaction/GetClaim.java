@@ -14,13 +14,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a claim of {@code transactionId} from the whole history. No client sees it.
+ * Reads a claim of {@code transactionId}. No client sees it.
  *
  * @param participant the participant's name, or null if {@code participantId} selects it
  * @param skipCount the number of newer claims to skip
+ * @param skipsExpired whether the read may omit expired claims, and so needs no archive. Release 0.5.0 ignores it.
  */
 public record GetClaim(
-        @Nullable String participant, int participantId, PackedKey transactionId, int skipCount, boolean confirmed)
+        @Nullable String participant,
+        int participantId,
+        PackedKey transactionId,
+        int skipCount,
+        boolean confirmed,
+        boolean skipsExpired)
         implements Request.ForTransaction {
     public static final OperationSpec<GetClaim> SPEC = new OperationSpec<>(
             236,
@@ -51,6 +57,9 @@ public record GetClaim(
         transactionId.writeTo(writer);
         writer.writeVarLong(skipCount);
         writer.writeBoolean(confirmed);
+        if (skipsExpired) {
+            writer.writeBoolean(true);
+        }
     }
 
     private static GetClaim readFields(ByteReader reader) {
@@ -59,6 +68,7 @@ public record GetClaim(
                 reader.readVarInt(),
                 PackedKey.readFrom(reader),
                 reader.readVarInt(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.hasRemaining() && reader.readBoolean());
     }
 }

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.TransferReadCall;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,34 +43,64 @@ public record TransactionLookup(
                 .readClaim(
                         0,
                         true,
+                        _ -> true,
                         response -> TransferReadCall.addRefundedAmount(response, confirmed, call, call::sendView));
     }
 
     /** Passes the transfer or a problem to {@code callback}. */
     public void findTransfer(Consumer<Response> callback) {
-        readClaim(0, false, callback);
+        findTransfer(_ -> true, callback);
     }
 
-    private void readClaim(int skipCount, boolean detectsRefunds, Consumer<Response> callback) {
-        submitter.accept(new GetClaim(participant, participantId, transactionId, skipCount, confirmed), response -> {
-            if (response instanceof Response.Claim claim) {
-                readHolder(claim, skipCount, detectsRefunds, callback);
-            } else {
-                callback.accept(response);
+    /** Like the other method, for the newest holder of a reused id that {@code filter} accepts. */
+    public void findTransfer(Predicate<Response.Transfer> filter, Consumer<Response> callback) {
+        readClaim(0, false, filter, callback);
+    }
+
+    /**
+     * Passes the id's unexpired claim or null to {@code callback}, with its holder or a problem. It does not search the archive for claims.
+     *
+     * @param awaitsWindowEnd whether a confirmed {@code transfer_not_found} must be final for that claim
+     */
+    public void findCurrentHolder(boolean awaitsWindowEnd, BiConsumer<Response.@Nullable Claim, Response> callback) {
+        submitter.accept(new GetClaim(participant, participantId, transactionId, 0, confirmed, true), response -> {
+            if (!(response instanceof Response.Claim claim)) {
+                callback.accept(null, response);
+                return;
             }
+            submitter.accept(new FindClaimHolder(claim, transactionId, 0, confirmed, false), holder -> {
+                if (awaitsWindowEnd && Problems.isTransferNotFound(holder)) {
+                    submitter.accept(
+                            new FindClaimHolder(claim, transactionId, claim.getWindowEndMillis(), confirmed, false),
+                            finalHolder -> callback.accept(claim, finalHolder));
+                } else {
+                    callback.accept(claim, holder);
+                }
+            });
         });
     }
 
-    /** A refused request leaves a claim without a holder, which must not hide the transfer of an expired claim. */
-    private void readHolder(Response.Claim claim, int skipCount, boolean detectsRefunds, Consumer<Response> callback) {
-        long minLogTimeMillis = confirmed ? FindClaimHolder.PRESENT_TIME : 0;
+    private void readClaim(
+            int skipCount, boolean detectsRefunds, Predicate<Response.Transfer> filter, Consumer<Response> callback) {
         submitter.accept(
-                new FindClaimHolder(claim, transactionId, minLogTimeMillis, confirmed, detectsRefunds), response -> {
-                    if (Problems.isTransferNotFound(response)) {
-                        readClaim(skipCount + 1, detectsRefunds, callback);
-                    } else {
+                new GetClaim(participant, participantId, transactionId, skipCount, confirmed, false), response -> {
+                    if (!(response instanceof Response.Claim claim)) {
                         callback.accept(response);
+                        return;
                     }
+                    long minLogTimeMillis = confirmed ? FindClaimHolder.PRESENT_TIME : 0;
+                    submitter.accept(
+                            new FindClaimHolder(claim, transactionId, minLogTimeMillis, confirmed, detectsRefunds),
+                            holder -> {
+                                // A refused request leaves a claim without a holder, which must not hide the transfer
+                                // of an expired claim.
+                                if (Problems.isTransferNotFound(holder)
+                                        || (holder instanceof Response.Transfer transfer && !filter.test(transfer))) {
+                                    readClaim(skipCount + 1, detectsRefunds, filter, callback);
+                                } else {
+                                    callback.accept(holder);
+                                }
+                            });
                 });
     }
 }
