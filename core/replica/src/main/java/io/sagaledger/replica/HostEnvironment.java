@@ -15,6 +15,8 @@ public interface HostEnvironment {
 
     NodeCapacity getCapacity();
 
+    CutClock getCutClock();
+
     /** Sends a frame to a worker, possibly of this node. A frame may be lost, delayed or reordered, but not duplicated. */
     void sendFrame(int node, int worker, byte[] frame);
 

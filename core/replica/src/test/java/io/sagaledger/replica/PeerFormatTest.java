@@ -58,6 +58,31 @@ class PeerFormatTest {
     }
 
     @Test
+    void precedesTheMessagesOfEveryFrameWithTheCutClock() {
+        List<byte[]> frames = new ArrayList<>();
+        var context = new HostContext(
+                Stubs.CONFIG,
+                Topology.createUniform(5, 1, 1),
+                Stubs.PROTOCOL,
+                Stubs.createEnvironment(() -> 0, _ -> {}, frames::add));
+
+        for (long cutNumber : new long[] {5, 5, 6}) {
+            context.getCutClock().advanceTo(cutNumber);
+            context.beginMessage(1, MessageType.PING, 0);
+        }
+        context.sendFrames();
+        context.beginMessage(1, MessageType.PING, 0);
+        context.sendFrames();
+
+        String clock = "07000000" + "07ffffffff07";
+        String ping = "02000000" + "0100";
+        assertThat(frames.stream().map(HexFormat.of()::formatHex))
+                .containsExactly(
+                        "00" + "0100000000000000" + "01" + clock + "05" + ping + ping + clock + "06" + ping,
+                        "00" + "0100000000000000" + "02" + clock + "06" + ping);
+    }
+
+    @Test
     void pinsCalls() {
         assertCall(new Call.OpenCut(4, new Principal(1, 2), new TestRequest(3)), "0104" + "0102" + "010103");
         assertCall(new Call.OpenCut(4, new Principal(0, 2, 1), new TestRequest(3)), "0104" + "008280808010" + "010103");

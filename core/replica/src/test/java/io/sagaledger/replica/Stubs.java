@@ -118,6 +118,7 @@ public final class Stubs {
         NodeCapacity capacity = new NodeCapacity(
                 new MemoryPlan(ShardCapacity.UNLIMITED_BYTES, MEMORY_BUDGET_BYTES),
                 () -> ShardCapacity.UNLIMITED_BYTES);
+        var cutClock = new CutClock();
         return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
             case "sendFrame" -> {
                 onFrame.accept((byte[]) arguments[2]);
@@ -125,6 +126,7 @@ public final class Stubs {
             }
             case "getNanoTime" -> nanoClock.getAsLong();
             case "getConsensus" -> consensus;
+            case "getCutClock" -> cutClock;
             case "getCapacity" -> capacity;
             case "getEndpointSender" -> EndpointSender.NONE;
             default -> null;

@@ -10,6 +10,7 @@ import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.ClockOffsetFile;
@@ -231,6 +232,7 @@ final class NodeReplicas {
         WorkerEnvironment.Outputs outputs = new WorkerEnvironment.Outputs(
                 new QueuedConsensusCommands(threads.consensus, context.entries),
                 resources.capacity,
+                new CutClock(),
                 frames,
                 context.entries,
                 context.relay,

@@ -267,6 +267,10 @@ public final class ShardHost implements ConsensusListener {
     }
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
+        if (type == MessageType.PROPOSE_CUT && shard == MessageType.ALL_SHARDS) {
+            context.getCutClock().advanceTo(message.readVarLong());
+            return;
+        }
         switch (type) {
             case PING -> link.onPing(replicas.getCondition());
             case PONG -> link.onPong(message.readVarLong(), message.readVarLong(), WorkerCondition.readFrom(message));

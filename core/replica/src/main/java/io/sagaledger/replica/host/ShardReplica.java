@@ -446,6 +446,7 @@ final class ShardReplica implements ReplicaView {
                 context.getSite(),
                 state,
                 observer);
+        context.getCutClock().advanceTo(getChannels().getCutNumber());
         sender.onStateReplaced();
         gate.restoreMessages(getChannels());
         getMachine().attachDisclosedOffset(gate::getDisclosedOffset);
@@ -588,6 +589,7 @@ final class ShardReplica implements ReplicaView {
 
         @Override
         public void onCuts(long firstCutNumber, long lastCutNumber) {
+            context.getCutClock().advanceTo(lastCutNumber);
             cuts.onCuts(firstCutNumber, lastCutNumber);
             backupSource.onCut(lastCutNumber);
         }

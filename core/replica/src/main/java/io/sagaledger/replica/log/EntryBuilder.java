@@ -13,7 +13,7 @@ import io.sagaledger.replica.machine.RequestRow;
 import java.util.function.Consumer;
 
 /**
- * Encodes the owner's next log entry, as {@link CommandType} describes: the activation of a feature level, the messages, the writes, and
+ * Encodes the owner's next log entry, as {@link CommandType} describes: the activation of a feature level, the messages, the cuts, the writes, and
  * then all other commands. A message often frees a row, which a write then reuses while it is in the CPU cache.
  */
 public final class EntryBuilder {
@@ -23,6 +23,7 @@ public final class EntryBuilder {
     private final MessageBlock messages;
     private final WriteBlock writes;
     private final ByteWriter messageCommands = new ByteWriter();
+    private final ByteWriter cutCommands = new ByteWriter();
     private final ByteWriter writeCommands = new ByteWriter();
     private final ByteWriter otherCommands = new ByteWriter();
     private final ByteWriter scratch = new ByteWriter();
@@ -44,7 +45,7 @@ public final class EntryBuilder {
 
     /** Returns the size of the commands before they are packed into columns. */
     public int size() {
-        return addedBytes + otherCommands.size();
+        return addedBytes + cutCommands.size() + otherCommands.size();
     }
 
     public void addFeatureLevelActivation(int level) {
@@ -95,8 +96,9 @@ public final class EntryBuilder {
         });
     }
 
+    /** The cut excludes every write of the entry, because one can depend on another shard's state after it. */
     public void addCut(long cutNumber) {
-        addCommand(CommandType.CUT, otherCommands, body -> body.writeVarLong(cutNumber));
+        addCommand(CommandType.CUT, cutCommands, body -> body.writeVarLong(cutNumber));
     }
 
     public void addChannelControl(ChannelControl control) {
@@ -111,11 +113,13 @@ public final class EntryBuilder {
     public byte[] takePayload() {
         endMessageBlock();
         endWriteBlock();
-        ByteWriter payload = new ByteWriter(messageCommands.size() + writeCommands.size() + otherCommands.size());
+        ByteWriter payload = new ByteWriter(
+                messageCommands.size() + cutCommands.size() + writeCommands.size() + otherCommands.size());
         if (activatedLevel != 0) {
             addCommand(CommandType.ACTIVATE_FEATURE_LEVEL, payload, body -> body.writeVarLong(activatedLevel));
         }
         moveBytes(messageCommands, payload);
+        moveBytes(cutCommands, payload);
         moveBytes(writeCommands, payload);
         moveBytes(otherCommands, payload);
         activatedLevel = 0;

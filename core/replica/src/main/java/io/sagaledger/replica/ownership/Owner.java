@@ -356,6 +356,10 @@ final class Owner implements CallOwner, ChannelProposer {
 
     private void proposeEntry() {
         if (!entry.isEmpty()) {
+            long knownCutNumber = context.getCutClock().getCutNumber();
+            if (knownCutNumber > ports.state().get().getChannels().getCutNumber()) {
+                addCut(knownCutNumber);
+            }
             byte[] payload = entry.takePayload();
             unappliedBytes += payload.length;
             timers.onEntryProposed(context.getNowNanos());

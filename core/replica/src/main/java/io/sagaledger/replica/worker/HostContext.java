@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.Topology;
@@ -27,6 +28,7 @@ public final class HostContext {
     private final MachineProtocol protocol;
     private final HostEnvironment environment;
 
+    private final CutClock cutClock;
     private final List<PeerLink> links = new ArrayList<>();
     private final List<PeerLink> linksToSend = new ArrayList<>();
     private @Nullable PeerLink[] linksByAddress = new PeerLink[0];
@@ -44,6 +46,7 @@ public final class HostContext {
         this.config = config;
         this.topology = topology;
         this.environment = environment;
+        this.cutClock = environment.getCutClock();
         this.nowNanos = environment.getNanoTime();
         this.lastUniqueId =
                 Hashing.komihash5_0().hashLongLongLongToLong(config.processId(), config.node(), config.worker());
@@ -63,6 +66,10 @@ public final class HostContext {
 
     public ConsensusCommands getConsensus() {
         return environment.getConsensus();
+    }
+
+    public CutClock getCutClock() {
+        return cutClock;
     }
 
     public Topology getTopology() {

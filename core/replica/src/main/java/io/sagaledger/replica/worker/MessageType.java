@@ -19,7 +19,7 @@ public enum MessageType implements Coded {
     FORWARD(5),
     /** The owner did not append a forwarded write. */
     REFUSAL(6),
-    /** Asks the owner to log a cut number. */
+    /** Asks the owner to log a cut number. For {@link #ALL_SHARDS}, it is the sender's {@link io.sagaledger.replica.CutClock}. */
     PROPOSE_CUT(7),
     STATE_HASH(8),
     /** A block of rows about the channels of two workers, which names its shards itself. */
@@ -38,6 +38,9 @@ public enum MessageType implements Coded {
     PROPOSE_ARCHIVE_UPDATE(26),
     /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
     FORWARD_FENCE(15);
+
+    /** Exceeds every shard number, so a node of release 0.5.0 ignores a message with this address. */
+    public static final int ALL_SHARDS = Integer.MAX_VALUE;
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 

@@ -23,6 +23,10 @@ public final class PeerLink {
     private final int worker;
     private final ByteWriter frame = new ByteWriter(1024);
     private int messageStart;
+
+    /** The cut number in {@code frame}. Each frame repeats it, because frames can be lost or reordered. */
+    private long frameCutNumber;
+
     private long sentFrameCount;
 
     private long confirmedFrameNumber;
@@ -117,6 +121,15 @@ public final class PeerLink {
         if (frame.size() >= MAX_FRAME_BYTES) {
             sendFrame();
         }
+        long cutNumber = context.getCutClock().getCutNumber();
+        if (cutNumber > frameCutNumber) {
+            frameCutNumber = cutNumber;
+            appendHeader(MessageType.PROPOSE_CUT, MessageType.ALL_SHARDS).writeVarLong(cutNumber);
+        }
+        return appendHeader(type, shard);
+    }
+
+    private ByteWriter appendHeader(MessageType type, int shard) {
         if (frame.isEmpty()) {
             frame.writeVarLong(context.getConfig().worker());
             frame.writeLong(context.getConfig().processId());
@@ -141,6 +154,7 @@ public final class PeerLink {
             endMessage();
             context.getEnvironment().sendFrame(node, worker, frame.toByteArray());
             frame.clear();
+            frameCutNumber = 0;
         }
     }
 

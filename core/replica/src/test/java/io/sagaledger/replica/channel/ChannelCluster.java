@@ -6,6 +6,7 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.Stubs;
@@ -122,7 +123,7 @@ final class ChannelCluster {
                             HOP_MILLIS * Math.abs(toSite - site),
                             () -> workers.get(toSite).onFrame(node, (byte[]) arguments[2]));
                 }
-                return nowMillis * 1_000_000;
+                return method.equals("getCutClock") ? new CutClock() : (Object) (nowMillis * 1_000_000);
             });
             context = new HostContext(
                     new HostConfig(node, 0, 1, 1, 1, 1, 1, 1, Stubs.CONFIG.featureLevels()),

@@ -38,7 +38,7 @@ class EntryFormatTest {
     private final EntryBuilder entry = new EntryBuilder(Stubs.PROTOCOL);
 
     @Test
-    void encodesActivationThenMessagesThenWritesThenOtherCommands() {
+    void encodesActivationThenMessagesThenCutsThenWritesThenOtherCommands() {
         entry.addWrite(2, REQUEST_ID, new Principal(7, 9), new TestRequest(0x21));
         addMessage(3, 0x301, "0a0b0111");
         entry.addWrite(2, REQUEST_ID + 1, Principal.OPERATOR, new TestRequest(0x22));
@@ -53,7 +53,10 @@ class EntryFormatTest {
 
         // From level 5, only the epoch marker has a value in the column of the acknowledgements.
         assertThat(HexFormat.of().formatHex(entry.takePayload()))
-                .isEqualTo(LEVEL_3_ENTRY.replace("00046a00", "00033000"));
+                .isEqualTo(LEVEL_3_ENTRY
+                        .replace("00046a00", "00033000")
+                        .replace("150140", "")
+                        .replace("1724043f", "150140" + "1724043f"));
         assertThat(entry.isEmpty()).isTrue();
     }
 

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.engine.runtime.ApprovalSender;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.server.approval.NodeRelay;
 import io.sagaledger.server.timing.EntryTimer;
@@ -15,6 +16,7 @@ public record WorkerEnvironment(int workerIndex, Outputs outputs) implements Pay
     public record Outputs(
             ConsensusCommands consensus,
             NodeCapacity capacity,
+            CutClock cutClock,
             FrameDispatcher frames,
             EntryTimer entries,
             NodeRelay relay,
@@ -28,6 +30,11 @@ public record WorkerEnvironment(int workerIndex, Outputs outputs) implements Pay
     @Override
     public ConsensusCommands getConsensus() {
         return outputs.consensus();
+    }
+
+    @Override
+    public CutClock getCutClock() {
+        return outputs.cutClock();
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.sagaledger.placement.recovery.RecoveryFile;
 import io.sagaledger.placement.recovery.RecoveryIdentity;
 import io.sagaledger.placement.recovery.RecoveryPlan;
 import io.sagaledger.placement.recovery.RecoveryState;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
@@ -68,6 +69,7 @@ public final class NodeProcess {
     private static final long STOP_DELAY_NANOS = 20 * MILLISECOND;
     private static final long KEY_HASH_SEED = 0x5EED;
 
+    private final CutClock cutClock = new CutClock();
     private final NodeCapacity capacity;
     private final ClusterContext context;
     private final SimulatedNode node;
@@ -569,6 +571,11 @@ public final class NodeProcess {
         @Override
         public ConsensusCommands getConsensus() {
             return commands;
+        }
+
+        @Override
+        public CutClock getCutClock() {
+            return cutClock;
         }
 
         @Override

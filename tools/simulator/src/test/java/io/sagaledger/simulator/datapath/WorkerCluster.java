@@ -8,6 +8,7 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
@@ -146,6 +147,7 @@ final class WorkerCluster implements AutoCloseable {
         final ShardHost host;
         private final int node;
         private final NodeStorage storage;
+        private final CutClock cutClock = new CutClock();
         private final NodeCapacity capacity = new NodeCapacity(
                 new MemoryPlan(ShardCapacity.UNLIMITED_BYTES, 1 << 20), () -> ShardCapacity.UNLIMITED_BYTES);
 
@@ -193,6 +195,11 @@ final class WorkerCluster implements AutoCloseable {
         @Override
         public ConsensusCommands getConsensus() {
             return this;
+        }
+
+        @Override
+        public CutClock getCutClock() {
+            return cutClock;
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.sagaledger.server.backup.continuous;
 
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.replica.CutClock;
 import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.NodeCapacity;
@@ -9,6 +10,7 @@ import io.sagaledger.replica.machine.MachineSettings;
 
 /** The environment of a replica that only applies an archived log. Its clock stands still, and it discards every output. */
 final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
+    private final CutClock cutClock = new CutClock();
     private final NodeCapacity capacity = new NodeCapacity(MemoryPlan.createFromJvmLimits(1), () -> 0);
 
     @Override
@@ -19,6 +21,11 @@ final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
     @Override
     public ConsensusCommands getConsensus() {
         return this;
+    }
+
+    @Override
+    public CutClock getCutClock() {
+        return cutClock;
     }
 
     @Override
