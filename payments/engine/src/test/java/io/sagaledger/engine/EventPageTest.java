@@ -21,7 +21,6 @@ import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -92,11 +91,8 @@ class EventPageTest {
         Response.Transfer toSecond = cluster.runSaga(createRequest("second", secondAccount, 1, false));
         cluster.runSaga(createRequest("first hold", firstAccount, 1, true));
         Response.Transfer secondHold = cluster.runSaga(createRequest("second hold", secondAccount, 1, true));
-        BitSet outcomeIds = new BitSet();
-        outcomeIds.set(first.participantId());
-        outcomeIds.set(second.participantId());
-        BitSet holdIds = new BitSet();
-        holdIds.set(second.participantId());
+        List<Integer> outcomeIds = List.of(first.participantId(), second.participantId());
+        List<Integer> holdIds = List.of(second.participantId());
         var sharedRead = ListEvents.createSharedRead(0, 0, 256, true, EventSubscribers.of(outcomeIds, holdIds));
         int earlierCount = cluster.getOwner(0).history.getDecodedRecordCount();
 

@@ -1,17 +1,18 @@
 package io.sagaledger.gateway.api;
 
 import io.sagaledger.model.operation.transfer.EventSubscribers;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The subscriptions of a node's streams, and their union for each shard. Confined to the event loop of the {@link EventFeed}. */
 final class EventSubscriptions {
-    private record ParticipantIds(BitSet outcomes, BitSet holds) {
+    private record ParticipantIds(Set<Integer> outcomes, Set<Integer> holds) {
         ParticipantIds() {
-            this(new BitSet(), new BitSet());
+            this(new HashSet<>(), new HashSet<>());
         }
     }
 
@@ -22,6 +23,9 @@ final class EventSubscriptions {
     private final Map<EventPartition, ParticipantIds> idsByPartition = new HashMap<>();
 
     private final Map<Integer, EventSubscribers> subscribersByShard = new HashMap<>();
+
+    /** Shards that the same partitions contain share one union. */
+    private final Map<List<EventPartition>, EventSubscribers> subscribersByPartitions = new HashMap<>();
 
     void addSubscription(EventSubscription subscription) {
         subscriptions.add(subscription);
@@ -37,6 +41,7 @@ final class EventSubscriptions {
     private void clearUnions() {
         idsByPartition.clear();
         subscribersByShard.clear();
+        subscribersByPartitions.clear();
     }
 
     boolean isEmpty() {
@@ -56,19 +61,26 @@ final class EventSubscriptions {
         if (idsByPartition.isEmpty()) {
             for (EventSubscription subscription : subscriptions) {
                 ParticipantIds ids = idsByPartition.computeIfAbsent(subscription.partition, _ -> new ParticipantIds());
-                ids.outcomes.set(subscription.principal.participantId());
+                ids.outcomes.add(subscription.principal.participantId());
                 if (subscription.includesHolds) {
-                    ids.holds.set(subscription.principal.participantId());
+                    ids.holds.add(subscription.principal.participantId());
                 }
             }
         }
+        return subscribersByPartitions.computeIfAbsent(
+                idsByPartition.keySet().stream()
+                        .filter(partition -> partition.containsShard(shard))
+                        .toList(),
+                this::computeUnion);
+    }
+
+    private EventSubscribers computeUnion(List<EventPartition> partitions) {
         ParticipantIds union = new ParticipantIds();
-        idsByPartition.forEach((partition, ids) -> {
-            if (partition.containsShard(shard)) {
-                union.outcomes.or(ids.outcomes);
-                union.holds.or(ids.holds);
-            }
-        });
+        for (EventPartition partition : partitions) {
+            ParticipantIds ids = Objects.requireNonNull(idsByPartition.get(partition));
+            union.outcomes.addAll(ids.outcomes);
+            union.holds.addAll(ids.holds);
+        }
         return EventSubscribers.of(union.outcomes, union.holds);
     }
 }

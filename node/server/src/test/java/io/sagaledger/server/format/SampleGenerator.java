@@ -19,12 +19,14 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -118,6 +120,16 @@ public enum SampleGenerator {
         }
     }
 
+    /** The bit sets that were the components of {@link EventSubscribers} in release 0.5.0. */
+    @SuppressWarnings("ArrayRecordComponent") // No instance is compared.
+    private record SubscriberFields(long[] outcomeWords, long[] holdWords) {
+        EventSubscribers toSubscribers() {
+            return EventSubscribers.of(
+                    BitSet.valueOf(outcomeWords).stream().boxed().toList(),
+                    BitSet.valueOf(holdWords).stream().boxed().toList());
+        }
+    }
+
     public <T> T createSample(Class<T> type) {
         return type.cast(createValue(type, ""));
     }
@@ -199,6 +211,8 @@ public enum SampleGenerator {
                 ((TransferFields) createInstance(TransferFields.class, path)).toRequest();
             case "io.sagaledger.model.operation.transfer.CreateRefund" ->
                 ((RefundFields) createInstance(RefundFields.class, path)).toRequest();
+            case "io.sagaledger.model.operation.transfer.EventSubscribers" ->
+                ((SubscriberFields) createInstance(SubscriberFields.class, path)).toSubscribers();
             case "io.sagaledger.model.PackedKey" ->
                 PackedKey.of((String) createValue(String.class, path.replace("packedKey", "key")));
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);

@@ -2,45 +2,48 @@ package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 
-/**
- * The participants whose events a read returns, as the words of two bit sets of participant ids. The operator's bit selects every
- * event. The arrays are never changed.
- */
-public record EventSubscribers(long[] outcomeWords, long[] holdWords) {
-    public static EventSubscribers of(BitSet outcomeParticipantIds, BitSet holdParticipantIds) {
-        return new EventSubscribers(outcomeParticipantIds.toLongArray(), holdParticipantIds.toLongArray());
+/** The participants whose events a read returns. The operator's id selects every event. Immutable. */
+public final class EventSubscribers {
+    private final ParticipantIdSet outcomeIds;
+    private final ParticipantIdSet holdIds;
+
+    private EventSubscribers(ParticipantIdSet outcomeIds, ParticipantIdSet holdIds) {
+        this.outcomeIds = outcomeIds;
+        this.holdIds = holdIds;
+    }
+
+    public static EventSubscribers of(
+            Collection<Integer> outcomeParticipantIds, Collection<Integer> holdParticipantIds) {
+        return new EventSubscribers(
+                ParticipantIdSet.of(outcomeParticipantIds), ParticipantIdSet.of(holdParticipantIds));
     }
 
     public static EventSubscribers ofParticipant(int participantId, boolean includesHolds) {
-        BitSet ids = new BitSet();
-        ids.set(participantId);
-        return of(ids, includesHolds ? ids : new BitSet());
+        List<Integer> ids = List.of(participantId);
+        return of(ids, includesHolds ? ids : List.of());
     }
 
     public boolean selectsOutcome(int payerParticipantId, int payeeParticipantId) {
-        return containsParty(outcomeWords, payerParticipantId, payeeParticipantId);
+        return containsParty(outcomeIds, payerParticipantId, payeeParticipantId);
     }
 
     public boolean selectsHoldNotice(int payerParticipantId, int payeeParticipantId) {
-        return containsParty(holdWords, payerParticipantId, payeeParticipantId);
+        return containsParty(holdIds, payerParticipantId, payeeParticipantId);
     }
 
-    private static boolean containsParty(long[] words, int payerParticipantId, int payeeParticipantId) {
-        return containsId(words, 0) || containsId(words, payerParticipantId) || containsId(words, payeeParticipantId);
-    }
-
-    private static boolean containsId(long[] words, int id) {
-        return id >= 0 && id / Long.SIZE < words.length && (words[id / Long.SIZE] & (1L << id)) != 0;
+    private static boolean containsParty(ParticipantIdSet ids, int payerParticipantId, int payeeParticipantId) {
+        return ids.containsId(0) || ids.containsId(payerParticipantId) || ids.containsId(payeeParticipantId);
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeBytes(BitSet.valueOf(outcomeWords).toByteArray());
-        writer.writeBytes(BitSet.valueOf(holdWords).toByteArray());
+        outcomeIds.writeTo(writer);
+        holdIds.writeTo(writer);
     }
 
     static EventSubscribers readFrom(ByteReader reader) {
-        return of(BitSet.valueOf(reader.readBytes()), BitSet.valueOf(reader.readBytes()));
+        return new EventSubscribers(ParticipantIdSet.readFrom(reader), ParticipantIdSet.readFrom(reader));
     }
 }
