@@ -45,6 +45,8 @@ public record ApprovalRequest(
         CANCEL,
         /** Reports to the payee's participant that the transfer has completed. */
         CREDITED,
+        /** Reports to the payer's participant that its pacs.008 has completed. */
+        COMPLETED,
         /** These three report a recall to both participants. */
         RECALL_REQUESTED,
         RECALL_COMPLETED,
