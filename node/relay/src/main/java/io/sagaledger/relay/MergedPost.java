@@ -63,10 +63,6 @@ final class MergedPost {
         return !epochsByShard.isEmpty();
     }
 
-    boolean isSingleRecallNotice() {
-        return lineCount == 1 && batches.getFirst().hasRecallNotices();
-    }
-
     int getBodyBytes() {
         return body.size();
     }

@@ -27,9 +27,7 @@ public record Post(
         /** The endpoint or this node limits its load, or the post was not written in time. */
         UNAVAILABLE,
         /** One of the lines may be the cause. */
-        REFUSED,
-        /** Like {@link #REFUSED}, with status 400 or 422, by which the endpoint says that a repetition is useless. */
-        INVALID
+        REFUSED
     }
 
     /** {@code answers} is empty unless the status is {@link Status#ANSWERED}. */

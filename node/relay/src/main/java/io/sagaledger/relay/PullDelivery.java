@@ -114,7 +114,7 @@ final class PullDelivery {
         long participantBytes = 0;
         for (PullStream stream : listStreams(batch.endpoint.participantId())) {
             participantBytes += stream.getUnwrittenBytes();
-            selected = selected == null || isBetterStream(stream, selected) ? stream : selected;
+            selected = selected == null || isBetterStream(stream, selected, nowNanos) ? stream : selected;
         }
         // A participant may use as much as remains free.
         if (selected == null || participantBytes >= limits.maxWaitingBytes() - unwrittenBytes) {
@@ -129,10 +129,10 @@ final class PullDelivery {
         }
     }
 
-    private static boolean isBetterStream(PullStream stream, PullStream other) {
-        return stream.isStalled() == other.isStalled()
+    private static boolean isBetterStream(PullStream stream, PullStream other, long nowNanos) {
+        return stream.isStalled(nowNanos) == other.isStalled(nowNanos)
                 ? stream.getUnacknowledgedCount() < other.getUnacknowledgedCount()
-                : other.isStalled();
+                : other.isStalled(nowNanos);
     }
 
     void setWritable(long streamId, boolean isWritable) {
@@ -217,7 +217,7 @@ final class PullDelivery {
             state.addStreams(OpenStream.newBuilder()
                     .setParticipantId(stream.participantId)
                     .setOpenedMillis(stream.openedMillis)
-                    .setStalled(stream.isStalled())
+                    .setStalled(stream.isStalled(nowNanos))
                     .setSilent(stream.isSilent(nowNanos)));
         }
     }

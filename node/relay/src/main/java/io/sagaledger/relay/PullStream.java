@@ -118,25 +118,28 @@ final class PullStream {
         return true;
     }
 
+    /** Marks none while the participant acknowledges, because repetitions would put it further behind. */
     void markOverdueEntries(long nowNanos, Consumer<Entry> onOverdue) {
-        while (!recentEntries.isEmpty()
+        while (isSilent(nowNanos)
+                && !recentEntries.isEmpty()
                 && nowNanos - recentEntries.element().addedNanos() >= Relay.REPEAT_DELAY_NANOS) {
             overdueEntries.add(recentEntries.remove());
             onOverdue.accept(overdueEntries.getLast());
         }
     }
 
-    boolean isStalled() {
-        return !overdueEntries.isEmpty();
+    boolean isStalled(long nowNanos) {
+        return hasEntryFrom(nowNanos - Relay.REPEAT_DELAY_NANOS);
     }
 
     /** A participant that is only behind is not silent. */
     boolean isSilent(long nowNanos) {
-        return isStalled() && acknowledgedNanos <= nowNanos - Relay.REPEAT_DELAY_NANOS;
+        return isStalled(nowNanos) && acknowledgedNanos <= nowNanos - Relay.REPEAT_DELAY_NANOS;
     }
 
     boolean hasEntryFrom(long timeNanos) {
-        return isStalled() && overdueEntries.element().addedNanos() <= timeNanos;
+        Entry oldest = overdueEntries.isEmpty() ? recentEntries.peek() : overdueEntries.peek();
+        return oldest != null && oldest.addedNanos() <= timeNanos;
     }
 
     long getUnacknowledgedCount() {

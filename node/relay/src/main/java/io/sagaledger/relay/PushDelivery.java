@@ -201,11 +201,6 @@ final class PushDelivery {
         }
         DeliveryStatistics.Counters counters = statistics.getCounters(endpoint.id.participantId());
         counters.recordPost(result.status() == Post.Status.ANSWERED);
-        if (result.status() == Post.Status.INVALID && post.isSingleRecallNotice()) {
-            // The endpoint predates recalls, and would get this line for ever.
-            results.reportAnswers(post.batches.getFirst(), result.answers());
-            return;
-        }
         for (RelayedBatch batch : post.batches) {
             switch (result.status()) {
                 case ANSWERED -> {
@@ -213,7 +208,7 @@ final class PushDelivery {
                     results.reportAnswers(batch, result.answers());
                 }
                 case UNREACHABLE, UNAVAILABLE -> results.reportResult(batch, ResultType.UNAVAILABLE);
-                case REFUSED, INVALID ->
+                case REFUSED ->
                     results.reportResult(
                             batch, post.batches.size() == 1 ? ResultType.REFUSED : ResultType.REFUSED_MERGED);
             }
@@ -224,7 +219,7 @@ final class PushDelivery {
     void reportOverduePosts(long nowNanos) {
         for (Iterator<MergedPost> posts = recentPosts.iterator(); posts.hasNext(); ) {
             MergedPost post = posts.next();
-            if (nowNanos >= post.overdueNanos) {
+            if (nowNanos >= post.overdueNanos && !post.endpoint.isAdvancingToward(post, nowNanos)) {
                 posts.remove();
                 post.endpoint.isStalled = true;
                 post.batches.forEach(batch -> results.reportResult(batch, ResultType.POST_OVERDUE));

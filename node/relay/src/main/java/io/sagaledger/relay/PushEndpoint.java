@@ -20,6 +20,9 @@ final class PushEndpoint {
     /** Shorter than a line may wait. The owners back off further. */
     private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
+    /** An endpoint that works off its posts in order may still answer those that start this close together in any order. */
+    private static final long MAX_REORDERING_NANOS = 250_000_000;
+
     private static final long NEVER = Long.MIN_VALUE;
 
     final EndpointId id;
@@ -41,6 +44,11 @@ final class PushEndpoint {
     private final @Nullable MergedPost[] mergeTargets = new MergedPost[2 * MergeGroup.values().length];
 
     private long lastStartNanos = NEVER;
+    private long lastAnswerNanos = NEVER;
+
+    /** The latest start of an answered post. */
+    private long maxAnsweredStartNanos = NEVER;
+
     private long backoffNanos;
     private long backoffStartNanos = NEVER;
     private long unreachableSinceNanos = NEVER;
@@ -105,18 +113,26 @@ final class PushEndpoint {
         }
         if (status == Post.Status.ANSWERED) {
             backoffNanos = 0;
-            isStalled &= post.batches.isEmpty();
+            if (!post.batches.isEmpty()) {
+                isStalled = false;
+                lastAnswerNanos = nowNanos;
+                maxAnsweredStartNanos = Math.max(maxAnsweredStartNanos, post.startNanos);
+            }
             // Many endpoints answer notices and repeated requests at once, however long they take to decide.
             if (post.hasRequests() && !post.isCohort) {
                 answerTimes.recordDuration(nowNanos - post.startNanos);
             }
-        } else if (status != Post.Status.REFUSED
-                && status != Post.Status.INVALID
-                && post.startNanos > backoffStartNanos) {
+        } else if (status != Post.Status.REFUSED && post.startNanos > backoffStartNanos) {
             // Concurrent posts that fail together count as one failure.
             backoffStartNanos = nowNanos;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         }
+    }
+
+    /** Returns whether the endpoint is answering the posts before {@code post}. A repetition would then only put it further behind. */
+    boolean isAdvancingToward(MergedPost post, long nowNanos) {
+        return lastAnswerNanos > nowNanos - Relay.REPEAT_DELAY_NANOS
+                && maxAnsweredStartNanos < post.startNanos + MAX_REORDERING_NANOS;
     }
 
     void recordReachable() {

@@ -19,7 +19,7 @@ public final class Relay {
     /** A line is dropped this long after its owner checked the lease, so that a deposed owner soon calls no participant (promise P7). */
     static final long MAX_WAIT_NANOS = 1_000_000_000;
 
-    /** Lines without a response or an acknowledgement are repeated after this time, or later for an endpoint that is usually slow. */
+    /** Lines are repeated once their stream or endpoint has made no progress toward them for this time, or later if it is usually slow. */
     static final long REPEAT_DELAY_NANOS = 1_000_000_000;
 
     /** No payment waits for a notice, so it waits up to this long to share a post or a write with other lines. */

@@ -143,6 +143,44 @@ class PullDeliveryTest {
     }
 
     @Test
+    void repeatsNoLineWhileItsStreamAcknowledgesButOneSecondAfterItStops() {
+        Stream stream = openAnnouncedStream(0, BANK);
+        List<Batch> batches = IntStream.range(0, 11)
+                .mapToObj(_ -> cluster.sendRequest(0, BANK))
+                .toList();
+        for (int sequence = 1; sequence <= 10; sequence++) {
+            cluster.runFor(500);
+            cluster.nodes.getFirst().relay.acknowledgeLines(BANK, stream.id, sequence);
+        }
+        cluster.runFor(900);
+        assertThat(batches).flatMap(batch -> batch.events).hasSize(10).containsOnly("pending");
+        assertThat(cluster.nodes.get(1).relay.getRoutes().listStreams(BANK))
+                .as("new lines prefer a stream that is not behind")
+                .allMatch(Routes.StreamLocation::isStalled);
+
+        cluster.runFor(210);
+
+        assertThat(batches.getLast().events).containsExactly("overdue");
+    }
+
+    @Test
+    void endsAStreamThatAcknowledgesButIsTenSecondsBehind() {
+        Stream stream = openAnnouncedStream(0, BANK);
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0; index < 22; index++) {
+            batches.add(cluster.sendRequest(0, BANK));
+            cluster.runFor(1);
+        }
+        for (int sequence = 1; sequence <= 21; sequence++) {
+            cluster.runFor(500);
+            cluster.nodes.getFirst().relay.acknowledgeLines(BANK, stream.id, sequence);
+        }
+
+        assertThat(stream.reason).isEqualTo(CloseReason.NOT_ACKNOWLEDGED);
+        assertThat(batches.getLast().events).containsExactly("UNAVAILABLE");
+    }
+
+    @Test
     void spreadsTheOwnersOfASiteEvenlyOverItsStreams() {
         var routes = IntStream.range(0, 6)
                 .mapToObj(index -> new Routes(

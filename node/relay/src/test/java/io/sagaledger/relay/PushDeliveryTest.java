@@ -128,7 +128,7 @@ class PushDeliveryTest {
     }
 
     @Test
-    void postsRecallNoticesApartAndDropsOnlyASingleOneThatIsInvalid() {
+    void postsRecallNoticesApartAndHasARefusedOneRepeated() {
         List<Batch> merged = List.of(
                 cluster.addRecallNotice(0, BANK, MergeGroup.NEW), cluster.addRecallNotice(5, BANK, MergeGroup.NEW));
         Batch request = cluster.sendRequest(0, BANK);
@@ -136,12 +136,44 @@ class PushDeliveryTest {
         cluster.runFor(150);
         assertThat(posts).map(post -> post.listLines().size()).containsExactlyInAnyOrder(1, 1, 2);
 
-        posts.forEach(post -> post.end(Post.Status.INVALID));
+        posts.forEach(post -> post.end(Post.Status.REFUSED));
         cluster.runFor(5);
 
         assertThat(merged).flatMap(batch -> batch.events).containsExactly("REFUSED_MERGED", "REFUSED_MERGED");
         assertThat(request.events).containsExactly("REFUSED");
-        assertThat(single.events).as("the owner logs the delivery").containsExactly("verdict");
+        assertThat(single.events).containsExactly("REFUSED");
+    }
+
+    @Test
+    void repeatsNoPostWhileTheEndpointAnswersEarlierOnesButOneSecondAfterItStops() {
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            batches.add(cluster.sendRequest(0, BANK));
+            cluster.runFor(20);
+        }
+        for (int index = 0; index < 7; index++) {
+            cluster.runFor(500);
+            posts.get(index).end(Post.Status.ANSWERED);
+        }
+        cluster.runFor(900);
+        assertThat(batches).flatMap(batch -> batch.events).hasSize(7).containsOnly("unanswered");
+
+        cluster.runFor(210);
+
+        assertThat(batches.getLast().events).containsExactly("overdue");
+    }
+
+    @Test
+    void repeatsAPostWhileTheEndpointAnswersLaterOnes() {
+        Batch unanswered = cluster.sendRequest(0, BANK);
+        for (int index = 0; index < 11; index++) {
+            cluster.runFor(50);
+            cluster.sendRequest(0, BANK);
+            cluster.runFor(55);
+            posts.getLast().end(Post.Status.ANSWERED);
+        }
+
+        assertThat(unanswered.events).containsExactly("overdue");
     }
 
     @Test

@@ -30,10 +30,6 @@ record ApprovalPost(
         result.completeExceptionally(new PostFailedException(Post.Status.UNAVAILABLE, reason));
     }
 
-    void recordInvalid(String reason) {
-        result.completeExceptionally(new PostFailedException(Post.Status.INVALID, reason));
-    }
-
     void recordFailure(String reason) {
         result.completeExceptionally(new PostFailedException(Post.Status.REFUSED, reason));
     }

@@ -66,9 +66,6 @@ final class EndpointConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else if (head.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
                 || head.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
             post.recordUnavailable("the response has status=" + head.status().code());
-        } else if (head.status().equals(HttpResponseStatus.BAD_REQUEST)
-                || head.status().equals(HttpResponseStatus.UNPROCESSABLE_ENTITY)) {
-            post.recordInvalid("the response has status=" + head.status().code());
         } else if (statusClass != HttpStatusClass.INFORMATIONAL) {
             post.recordFailure("the response has status=" + head.status().code());
         }

@@ -181,7 +181,6 @@ class ApprovalPosterTest {
                     .isEqualTo(
                             switch (status) {
                                 case 429, 503 -> Post.Status.UNAVAILABLE;
-                                case 400 -> Post.Status.INVALID;
                                 default -> Post.Status.REFUSED;
                             });
             server.removeContext("/approve");
