@@ -88,7 +88,7 @@ public final class Stubs {
                     "prefetchKeys",
                     "getKeyCutoffMillis",
                     "getHistoryCutoffMillis" -> 0L;
-            case "listEndpointCalls" -> List.of();
+            case "listEndpointRequests" -> List.of();
             case "getNextTimerMillis" -> Long.MAX_VALUE;
             case "captureCut" -> new ApplyResult.Deferred(_ -> new ApplyResult.Ready(new TestResponse(0)));
             case "takeSnapshot" -> (Snapshot) _ -> {};

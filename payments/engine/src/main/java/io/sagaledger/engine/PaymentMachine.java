@@ -50,6 +50,7 @@ import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.NoticeVisitor;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
@@ -337,11 +338,26 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 : -1;
     }
 
-    @Override
+    /** Returns all requests and notices for an inspection. An owner reads its notices in pages instead. */
     public List<EndpointCall> listEndpointCalls() {
-        List<EndpointCall> calls = new ArrayList<>(engine.listEndpointCalls());
+        List<EndpointCall> calls = new ArrayList<>(listEndpointRequests());
         calls.addAll(state.notices.listTasks());
         return calls;
+    }
+
+    @Override
+    public List<ApprovalTask> listEndpointRequests() {
+        return engine.listEndpointCalls();
+    }
+
+    @Override
+    public void forEachNotice(NoticeVisitor visitor) {
+        state.notices.forEachNotice(visitor);
+    }
+
+    @Override
+    public @Nullable ApprovalTask findNotice(long noticeId) {
+        return state.notices.findTask(noticeId);
     }
 
     @Override

@@ -1,10 +1,13 @@
 package io.sagaledger.engine;
 
+import static io.sagaledger.engine.SettingsReplacementTest.createProxy;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.runtime.ApprovalSender;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Delivery;
@@ -16,12 +19,16 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.EndpointBatch;
+import java.lang.reflect.InvocationHandler;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IsoDataTest {
@@ -64,6 +71,57 @@ class IsoDataTest {
         cluster.runSaga(new SubmitVerdict(waiting.id(), ApprovalRole.PAYEE, true, SubmitVerdict.CURRENT_EPOCH, null));
 
         assertThat(listNotices()).extracting(ApprovalTask::role).containsExactly(ApprovalRole.PAYEE);
+    }
+
+    @Test
+    void findsEachNoticeAndItsQueueByTheValuesThatANewOwnerVisits() {
+        completePayment();
+        PaymentMachine machine = cluster.getOwner(0).machine;
+        List<ApprovalTask> found = new ArrayList<>();
+
+        machine.forEachNotice((participantId, endpointIndex, noticeId) -> {
+            found.add(machine.findNotice(noticeId));
+            assertThat(found.getLast())
+                    .returns(participantId, ApprovalTask::participantId)
+                    .returns(endpointIndex, ApprovalTask::getEndpointIndex)
+                    .returns(noticeId, ApprovalTask::getNoticeId);
+        });
+
+        assertThat(found).hasSize(2).containsExactlyInAnyOrderElementsOf(listNotices());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false,sent PAYER", "false,true,sent PAYEE", "false,false,onFailure"})
+    void keepsTheOutcomeForASenderThatHasLeftIso20022(boolean pulls, boolean hasCreditUrl, String expectedEvent) {
+        completePayment();
+        cluster.changeSettings(new PutParticipant(
+                        "sender",
+                        Patch.ofAbsent(),
+                        Patch.ofAbsent(),
+                        "secret",
+                        hasCreditUrl ? Patch.of("https://bank.example/credits") : Patch.ofAbsent())
+                .withDelivery(new Delivery.Change(pulls, null, hasCreditUrl, null, false, Patch.ofAbsent())));
+        List<String> events = new ArrayList<>();
+        EndpointBatch batch = createProxy(EndpointBatch.class, (_, method, _) -> switch (method.getName()) {
+            case "getCall" -> listNotices().getLast();
+            case "getSettings" -> cluster.getOwner(0).machine.getSettings();
+            default -> events.add(method.getName());
+        });
+        ApprovalSender sender = createProxy(
+                ApprovalSender.class,
+                (proxy, method, arguments) -> method.isDefault()
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : events.add("sent " + ((ApprovalBatch) arguments[0]).role()));
+
+        sender.sendBatch(batch, 0);
+
+        assertThat(listNotices().getLast().role()).isEqualTo(ApprovalRole.PAYER);
+        assertThat(events).containsExactly(expectedEvent);
+    }
+
+    private void completePayment() {
+        cluster.runSaga(
+                new SubmitVerdict(sendPayment(true).id(), ApprovalRole.PAYEE, true, SubmitVerdict.CURRENT_EPOCH, null));
     }
 
     private Response.Transfer sendPayment(boolean notifiesPayer) {

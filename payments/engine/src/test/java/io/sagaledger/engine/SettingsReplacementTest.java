@@ -75,7 +75,7 @@ class SettingsReplacementTest {
     }
 
     /** Returns an environment whose abstract methods throw. */
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    static <T> T createProxy(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

@@ -11,11 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Batches and retries one worker's calls to one endpoint. While the endpoint works, new calls leave at once, because a relay merges them
- * with those of other workers and paces the posts. Repetitions, and all calls to a failing endpoint, are paced here.
+ * with those of other workers and paces the posts. Repetitions, and all calls to a failing endpoint, are paced here. Notices that
+ * cannot leave move to a {@link NoticeBacklog}, so that they neither fill the heap nor delay requests.
  */
 final class EndpointQueue {
     private static final long POST_INTERVAL_NANOS = 10_000_000;
@@ -26,7 +28,7 @@ final class EndpointQueue {
     private static final int MAX_SMALL_POST_CALLS = 64;
     private static final int MAX_NEW_CALLS_PER_POST = 1024;
 
-    /** With one more call, a post stays below 1 MiB, which is the default limit of common servers. */
+    /** A post stays below 1 MiB, which is the default limit of common servers. */
     private static final int MAX_POST_BYTES = 960 << 10;
 
     /** Beyond this many calls in unpaced batches, new calls are paced too. */
@@ -48,7 +50,7 @@ final class EndpointQueue {
     /** Each step takes seconds if the endpoint refuses slowly, so halving would outlast the deadlines. */
     private static final int OVERDUE_POST_PART_COUNT = 16;
 
-    private static final int MIN_PURGE_SIZE = 4096;
+    private static final int MIN_PURGE_SIZE = 64;
     private static final long UNKNOWN_NANOS = -1;
 
     /** An endpoint that takes this long decides while the post is open. */
@@ -66,6 +68,8 @@ final class EndpointQueue {
         UNPACED,
         /** Repeated requests with similar deadlines. They are unpaced too. */
         COHORT,
+        /** Notices of a page of the backlog, which paces them itself. */
+        BACKLOG,
         PACED,
         /** A part of a refused post. */
         PART;
@@ -140,8 +144,9 @@ final class EndpointQueue {
 
     private final HostContext context;
     private final EndpointScheduler scheduler;
-    private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>(2);
+    private ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>(2);
     private final ResumedCalls resumedCalls = new ResumedCalls();
+    private final NoticeBacklog backlog = new NoticeBacklog();
     /** The parts of failed posts, which are posted without a delay unless {@code pacesSplitPosts} is set. */
     private final ArrayDeque<List<ScheduledCall>> splitPosts = new ArrayDeque<>(0);
 
@@ -193,6 +198,10 @@ final class EndpointQueue {
         resumedCalls.add(call);
     }
 
+    void addResumedNotice(CallOwner owner, long noticeId) {
+        backlog.addNotice(owner, noticeId);
+    }
+
     boolean hasResumedCalls() {
         return !resumedCalls.isEmpty();
     }
@@ -202,7 +211,7 @@ final class EndpointQueue {
     }
 
     private boolean hasUnsentCalls() {
-        return getQueuedCount() > 0 || !splitPosts.isEmpty();
+        return getQueuedCount() > 0 || !splitPosts.isEmpty() || !backlog.isEmpty();
     }
 
     private void scheduleFlush() {
@@ -215,15 +224,61 @@ final class EndpointQueue {
     long flushCalls(int maxResumedCalls) {
         resumedCalls.removeEmptyQueues();
         sendUnpacedCalls();
+        purgeQueues(maxResumedCalls);
+        long dueNanos = postPacedCalls(maxResumedCalls);
+        postBacklogPage();
+        return Math.min(dueNanos, getBacklogDueNanos());
+    }
+
+    /** Behind a dead endpoint, the queues stay within twice the number of pending requests and {@code maxRefusedNotices}. */
+    private void purgeQueues(int maxRefusedNotices) {
+        if (getQueuedCount() > purgeSize) {
+            int[] refusedCount = {0};
+            Predicate<ScheduledCall> tryEvictCall = call -> {
+                if (call.isObsolete()) {
+                    return true;
+                }
+                // The backlog forgets a notice's failures, so the search for a refused one would start again.
+                if (!call.call().isNotice() || (call.wasRefused() && refusedCount[0]++ < maxRefusedNotices)) {
+                    return false;
+                }
+                backlog.addNotice(call.owner(), call.call().getNoticeId());
+                return true;
+            };
+            newCalls =
+                    newCalls.stream().filter(tryEvictCall.negate()).collect(Collectors.toCollection(ArrayDeque::new));
+            resumedCalls.removeCalls(tryEvictCall);
+            purgeSize = Integer.MAX_VALUE;
+        }
+        purgeSize = Math.clamp(2L * getQueuedCount(), MIN_PURGE_SIZE, purgeSize);
+    }
+
+    private void postBacklogPage() {
+        if (context.getNowNanos() < getBacklogDueNanos()) {
+            return;
+        }
+        ArrayDeque<ScheduledCall> page = backlog.takePage(context.getNowNanos());
+        List<List<ScheduledCall>> batches = new ArrayList<>();
+        while (!page.isEmpty()) {
+            batches.add(new ArrayList<>());
+            takeCalls(page, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES, batches.getLast());
+        }
+        // A batch can end before postCalls returns.
+        backlog.openPosts(batches.size());
+        batches.forEach(calls -> postCalls(calls, PostKind.BACKLOG));
+    }
+
+    /** An endpoint that limits its rate of posts must spend it on requests first. */
+    private long getBacklogDueNanos() {
+        return backoffNanos > 0 && lastFailure == EndpointBatch.Failure.UNAVAILABLE
+                ? Math.max(backlog.getDueNanos(), getPostDueNanos())
+                : backlog.getDueNanos();
+    }
+
+    private long postPacedCalls(int maxResumedCalls) {
         postSplitCalls();
         if (pacesSplitPosts) {
             return isWindowFull() ? Long.MAX_VALUE : getPostDueNanos();
-        }
-        // Behind a dead endpoint the queues stay within twice the number of pending calls.
-        if (getQueuedCount() > purgeSize) {
-            newCalls.removeIf(ScheduledCall::isObsolete);
-            resumedCalls.removeObsoleteCalls();
-            purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
         }
         if (getQueuedCount() == 0 || isWindowFull()) {
             return Long.MAX_VALUE;
@@ -246,7 +301,7 @@ final class EndpointQueue {
                 postCalls(calls, PostKind.PACED);
             }
         }
-        return hasUnsentCalls() ? getPostDueNanos() : Long.MAX_VALUE;
+        return getQueuedCount() > 0 || !splitPosts.isEmpty() ? getPostDueNanos() : Long.MAX_VALUE;
     }
 
     /** A node that has just returned takes its shards back before it has any response. */
@@ -386,21 +441,26 @@ final class EndpointQueue {
         return newCalls.size() + resumedCalls.size();
     }
 
-    /** Moves calls from {@code queue} to {@code calls} until either limit is reached, and returns their bytes. */
+    /** Moves calls from {@code queue} to {@code calls} within both limits, and returns their bytes. */
     private static int takeCalls(
             ArrayDeque<ScheduledCall> queue, int maxCount, int maxBytes, List<ScheduledCall> calls) {
         int byteCount = 0;
-        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0 && byteCount < maxBytes; remaining--) {
+        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0; remaining--) {
             ScheduledCall call = queue.remove();
             if (call.isObsolete()) {
                 continue;
             }
-            if (call.owner().hasLease()) {
-                calls.add(call);
-                byteCount += call.call().estimateBytes();
-            } else {
+            if (!call.owner().hasLease()) {
                 queue.add(call);
+                continue;
             }
+            int callBytes = call.call().estimateBytes();
+            if (byteCount + callBytes > maxBytes && !calls.isEmpty()) {
+                queue.addFirst(call);
+                break;
+            }
+            calls.add(call);
+            byteCount += callBytes;
         }
         return byteCount;
     }
@@ -433,6 +493,9 @@ final class EndpointQueue {
     }
 
     private void recordResponse(Post post, IntFunction<EndpointBatch.Outcome> outcomes) {
+        if (post.kind == PostKind.BACKLOG) {
+            backlog.endPost(true, context.getNowNanos());
+        }
         backoffNanos = 0;
         splitsSinceSuccess = 0;
         if (post.kind != PostKind.COHORT && !post.calls.getFirst().call().isNotice()) {
@@ -449,16 +512,19 @@ final class EndpointQueue {
             if (post.kind == PostKind.COHORT && outcome.answered() && outcome.write() == null) {
                 responseNanos = context.getNowNanos() - post.startNanos;
             }
-            return post.calls.get(index).recordOutcome(outcome);
+            return post.calls.get(index).recordOutcome(outcome, post.isOverdue);
         });
     }
 
     private void recordFailure(Post post, EndpointBatch.Failure failure) {
         lastFailure = failure;
+        if (post.kind == PostKind.BACKLOG) {
+            backlog.endPost(false, context.getNowNanos());
+        }
         if (failure == EndpointBatch.Failure.UNAVAILABLE) {
             // Among the other resumed calls, a part would rejoin the refused call from which it was separated.
             boolean keepsPart = post.kind == PostKind.PART && !post.isOverdue;
-            endPost(post, _ -> keepsPart);
+            endPost(post, index -> keepsPart || tryReturnToBacklog(post, post.calls.get(index)));
             if (keepsPart) {
                 splitPosts.addFirst(post.calls);
                 pacesSplitPosts = true;
@@ -480,6 +546,14 @@ final class EndpointQueue {
             resumedCallLimit = callLimit;
         }
         increaseBackoff(post);
+    }
+
+    private boolean tryReturnToBacklog(Post post, ScheduledCall call) {
+        boolean returns = post.kind == PostKind.BACKLOG && !post.isOverdue;
+        if (returns) {
+            backlog.addNotice(call.owner(), call.call().getNoticeId());
+        }
+        return returns;
     }
 
     private void increaseBackoff(Post post) {

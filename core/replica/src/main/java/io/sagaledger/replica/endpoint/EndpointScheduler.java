@@ -57,14 +57,20 @@ public final class EndpointScheduler {
         scheduleQueue(queue);
     }
 
-    /** Queues the {@code calls} that earlier owners left, to be sent under the resumption budget. */
-    public void resumeCalls(CallOwner owner, List<EndpointCall> calls) {
-        for (EndpointCall call : calls) {
+    /** Queues the requests that earlier owners left, to be sent under the resumption budget. */
+    public void resumeCalls(CallOwner owner, List<? extends EndpointCall> requests) {
+        for (EndpointCall call : requests) {
             EndpointQueue queue = getQueue(call);
-            // A notice may be one that the endpoint always refuses. As a failed call, it shares no post with a request.
-            queue.addResumedCall(new ScheduledCall(owner, call, false, call.isNotice() ? 1 : 0, false));
+            queue.addResumedCall(new ScheduledCall(owner, call));
             scheduleQueue(queue);
         }
+    }
+
+    /** Adds a notice that an earlier owner left to the {@link NoticeBacklog} of its endpoint. */
+    public void resumeNotice(CallOwner owner, int participantId, int endpointIndex, long noticeId) {
+        EndpointQueue queue = getQueue(participantId, endpointIndex);
+        queue.addResumedNotice(owner, noticeId);
+        scheduleQueue(queue);
     }
 
     EndpointSender getSender() {
@@ -126,7 +132,11 @@ public final class EndpointScheduler {
     }
 
     private EndpointQueue getQueue(EndpointCall call) {
-        long endpointId = (long) call.participantId() << Integer.SIZE | call.getEndpointIndex();
+        return getQueue(call.participantId(), call.getEndpointIndex());
+    }
+
+    private EndpointQueue getQueue(int participantId, int endpointIndex) {
+        long endpointId = (long) participantId << Integer.SIZE | endpointIndex;
         EndpointQueue queue = queuesByEndpoint.get(endpointId);
         if (queue == null) {
             if (queuesByEndpoint.size() >= purgeSize) {

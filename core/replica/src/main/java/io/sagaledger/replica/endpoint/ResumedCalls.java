@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The calls that wait for a repetition. Those with fewer failures go first, so that calls which the endpoint always refuses go last. */
 final class ResumedCalls {
@@ -66,7 +68,9 @@ final class ResumedCalls {
         }
     }
 
-    void removeObsoleteCalls() {
-        getQueues().forEach(queue -> queue.removeIf(ScheduledCall::isObsolete));
+    /** Tests each call once, in ascending order of the failure counts. */
+    void removeCalls(Predicate<ScheduledCall> filter) {
+        queuesByFailureCount.replaceAll(
+                (_, queue) -> queue.stream().filter(filter.negate()).collect(Collectors.toCollection(ArrayDeque::new)));
     }
 }

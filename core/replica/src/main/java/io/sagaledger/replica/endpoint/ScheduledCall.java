@@ -8,13 +8,18 @@ import io.sagaledger.replica.machine.EndpointCall;
  *
  * @param duplicate whether an overdue post also has this call
  * @param failureCount the weighted number of failed posts with this call, up to {@link #MAX_FAILURE_COUNT}
- * @param wasRefused false if {@code failureCount} only stands for what an earlier owner may have seen
+ * @param wasRefused false if {@code failureCount} only stands for failures that a {@link NoticeBacklog} does not record
  */
 record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int failureCount, boolean wasRefused) {
     static final int MAX_FAILURE_COUNT = 30;
 
     ScheduledCall(CallOwner owner, EndpointCall call) {
         this(owner, call, false, 0, false);
+    }
+
+    /** The notice may be one that the endpoint always refuses. As a failed call, it shares no post with a request. */
+    static ScheduledCall createBacklogNotice(CallOwner owner, EndpointCall notice) {
+        return new ScheduledCall(owner, notice, false, 1, false);
     }
 
     ScheduledCall withDuplicate(boolean isDuplicate) {
@@ -45,9 +50,9 @@ record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate, int 
         return !owner.isActive() || !owner.isPending(call);
     }
 
-    /** Logs the endpoint's answer. Returns false if the call must be repeated. */
-    boolean recordOutcome(EndpointBatch.Outcome outcome) {
-        if (!owner.isActive()) {
+    /** Logs the endpoint's answer, unless that to another copy of the call has been applied. Returns false if the call must be repeated. */
+    boolean recordOutcome(EndpointBatch.Outcome outcome, boolean postIsOverdue) {
+        if ((duplicate || postIsOverdue) ? isObsolete() : !owner.isActive()) {
             return true;
         }
         if (outcome.write() != null) {

@@ -9,6 +9,9 @@ public interface EndpointCall {
         return 0;
     }
 
+    /** Returns the value by which {@link ReplicatedStateMachine#findNotice} finds this call, if it is a notice. */
+    long getNoticeId();
+
     /** Returns an upper bound of the bytes that the call adds to a post. */
     int estimateBytes();
 

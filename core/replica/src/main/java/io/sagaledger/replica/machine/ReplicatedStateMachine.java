@@ -99,8 +99,15 @@ public interface ReplicatedStateMachine {
     /** Returns the shard to which applying {@code write} starts a message exchange, or -1. */
     int getDestinationShard(MachineRequest write);
 
-    /** Returns the calls that a new owner must make, the most urgent first. */
-    List<EndpointCall> listEndpointCalls();
+    /** Returns the calls other than notices that a new owner must make, the most urgent first. */
+    List<? extends EndpointCall> listEndpointRequests();
+
+    /** Visits the undelivered notices. It creates no call, because all of them together may not fit into the heap. */
+    void forEachNotice(NoticeVisitor visitor);
+
+    /** Returns null if the notice with {@code noticeId} has been delivered. */
+    @Nullable
+    EndpointCall findNotice(long noticeId);
 
     /** Returns whether {@code call} still needs an answer. */
     boolean isPending(EndpointCall call);

@@ -10,13 +10,10 @@ import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelProposer;
-import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.CommandSink;
-import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
-import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
@@ -32,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
  * entry. Without the lease it proposes nothing.
  */
-final class Owner implements CallOwner, ChannelProposer {
+final class Owner implements ChannelProposer {
     private static final int MAX_ENTRY_BYTES = 256 << 10;
     /** Above this volume of proposed and unapplied entries, new work needs the {@link WriteReserve}. Decisions are refused at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
@@ -85,13 +82,11 @@ final class Owner implements CallOwner, ChannelProposer {
         activateRequiredFeatureLevel();
     }
 
-    @Override
-    public long getEpoch() {
+    long getEpoch() {
         return epoch;
     }
 
-    @Override
-    public boolean isActive() {
+    boolean isActive() {
         return active;
     }
 
@@ -104,18 +99,7 @@ final class Owner implements CallOwner, ChannelProposer {
         return status.term() == epoch ? status.leaseExpiryNanos() : Long.MIN_VALUE;
     }
 
-    @Override
-    public boolean isPending(EndpointCall call) {
-        return ports.getMachine().isPending(call);
-    }
-
-    @Override
-    public MachineSettings getSettings() {
-        return ports.getMachine().getSettings();
-    }
-
-    @Override
-    public boolean hasLease() {
+    boolean hasLease() {
         return context.getNowNanos() < getLeaseExpiryNanos();
     }
 
@@ -247,8 +231,7 @@ final class Owner implements CallOwner, ChannelProposer {
         proposeIfFull();
     }
 
-    @Override
-    public void addInternalWrite(MachineRequest write) {
+    void addInternalWrite(MachineRequest write) {
         if (reconciliation.blocksWrite(write)) {
             blockedWrites.add(write);
             return;

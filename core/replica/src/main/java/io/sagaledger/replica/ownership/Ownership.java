@@ -12,7 +12,6 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.RequestRow;
 import io.sagaledger.replica.worker.HostContext;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,9 +26,7 @@ public final class Ownership {
     private final EndpointScheduler endpoints;
     private final StorageFaultReporter storageFaults;
     private @Nullable Owner owner;
-
-    /** Takes the calls of {@code owner} that the gate has held. */
-    private Consumer<EndpointCall> callSender = _ -> {};
+    private @Nullable OwnerCalls calls;
 
     public Ownership(HostContext context, OwnerPorts ports, EndpointScheduler endpoints) {
         this.context = context;
@@ -112,11 +109,8 @@ public final class Ownership {
     }
 
     public void addEndpointCall(Supplier<? extends EndpointCall> call) {
-        if (owner != null) {
-            EndpointCall newCall = call.get();
-            if (!ports.gate().tryHoldCall(newCall, callSender)) {
-                endpoints.addNewCall(owner, newCall);
-            }
+        if (calls != null) {
+            calls.addNewCall(call.get());
         }
     }
 
@@ -129,13 +123,8 @@ public final class Ownership {
             owner = new Owner(context, ports, storageFaults, epoch);
             ports.sender().onOwnershipStarted(owner);
             ports.receiver().onOwnershipStarted(owner);
-            Owner newOwner = owner;
-            callSender = call -> endpoints.addNewCall(newOwner, call);
-            endpoints.resumeCalls(
-                    owner,
-                    ports.getMachine().listEndpointCalls().stream()
-                            .filter(call -> !ports.gate().tryHoldCall(call, callSender))
-                            .toList());
+            calls = new OwnerCalls(owner, ports, endpoints);
+            calls.resumeCalls();
             LOGGER.info(
                     "Took ownership of shard={} in epoch={}: {}",
                     ports.replica().getShard(),
@@ -155,6 +144,7 @@ public final class Ownership {
                     status.hasQuorum());
             owner.endEpoch();
             owner = null;
+            calls = null;
         }
     }
 }

@@ -9,14 +9,19 @@ import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.worker.HostContext;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,6 +43,11 @@ class EndpointQueueTest {
 
         @Override
         public long deadlineMillis() {
+            return number;
+        }
+
+        @Override
+        public long getNoticeId() {
             return number;
         }
 
@@ -82,6 +92,7 @@ class EndpointQueueTest {
 
     private long nowNanos;
     private int writeCount;
+    private boolean isPending = true;
 
     private MachineRequest offlineAnswer;
 
@@ -99,8 +110,11 @@ class EndpointQueueTest {
         default -> null;
     });
 
-    private final CallOwner owner = Stubs.createStub(CallOwner.class, (method, _) -> switch (method) {
-        case "isActive", "hasLease", "isPending" -> true;
+    private final CallOwner owner = Stubs.createStub(CallOwner.class, (method, arguments) -> switch (method) {
+        case "isActive", "hasLease" -> true;
+        case "isPending" -> isPending;
+        case "loadNotice" -> new Call(1, (int) (long) arguments[0]);
+        case "getFeatureLevel" -> FeatureLevel.LATEST;
         case "getEpoch" -> Long.MAX_VALUE;
         case "addInternalWrite" -> writeCount++;
         case "hashCode" -> 0;
@@ -199,7 +213,7 @@ class EndpointQueueTest {
 
     @Test
     void hasOnlyRefusedCallsPostedAlone() {
-        scheduler.resumeCalls(owner, List.of(new Call(1, -1)));
+        scheduler.resumeNotice(owner, 1, 0, -1);
         scheduler.addNewCall(owner, new Call(1, 0));
         advanceTime(1);
         posts.getFirst().fail(EndpointBatch.Failure.REFUSED_MERGED);
@@ -246,6 +260,120 @@ class EndpointQueueTest {
                 .allMatch(post -> post.listCalls().size() * 20_000 < 1 << 20)
                 .flatMap(post -> post.listCalls())
                 .hasSize(400);
+    }
+
+    @Test
+    void keepsEachPostBelowOneMebibyteWithCallsOfOverSixtyFourKibibytes() {
+        for (int number = 0; number < 30; number++) {
+            scheduler.addNewCall(owner, new Call(1, number, 0, 97_000));
+        }
+        advanceTime(100);
+
+        assertThat(posts)
+                .allMatch(post -> post.listCalls().size() * 97_000 < 1 << 20)
+                .flatMap(Post::listCalls)
+                .hasSize(30);
+    }
+
+    @Test
+    void logsNoAnswerToACopyOfACallThatHasBeenDecided() {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(2_000);
+        MachineRequest write = Stubs.createStub(MachineRequest.class, (_, _) -> null);
+        posts.getLast().answer(_ -> new EndpointBatch.Outcome(true, write));
+        isPending = false;
+
+        posts.getFirst().answer(_ -> new EndpointBatch.Outcome(true, write));
+
+        assertThat(writeCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void retainsFewCallsOfTheNoticesToAFailingEndpointAndDeliversAllAfterItsReturn(EndpointBatch.Failure failure) {
+        List<WeakReference<Call>> references = new ArrayList<>();
+        for (int millis = 0; millis < 20_000; millis++) {
+            for (int index = 0; index < 5; index++) {
+                var notice = new Call(1, -1 - references.size());
+                references.add(new WeakReference<>(notice));
+                scheduler.addNewCall(owner, notice);
+            }
+            advanceTime(1);
+            posts.forEach(post -> post.fail(failure));
+            posts.clear();
+        }
+        System.gc();
+        assertThat(references.stream()
+                        .filter(reference -> !reference.refersTo(null))
+                        .count())
+                .isLessThan(5_000);
+
+        var deliveredNumbers = new HashSet<Integer>();
+        for (int millis = 0; millis < 10_000; millis++) {
+            advanceTime(1);
+            for (Post post : posts) {
+                deliveredNumbers.addAll(listNumbers(post));
+                post.answer(_ -> new EndpointBatch.Outcome(true, null));
+            }
+            posts.clear();
+        }
+        assertThat(deliveredNumbers.size()).isEqualTo(references.size());
+    }
+
+    /** The endpoint processes one line per millisecond in the order of arrival, and gets 100 requests per second. */
+    @ParameterizedTest
+    @CsvSource({"true,0", "false,0", "true,600"})
+    void delaysRequestsLittleBehindABacklogOfNoticesAndStillUsesTheEndpointsCapacity(
+            boolean isInherited, int roundTripMillis) {
+        for (int number = -20_000; number < 0; number++) {
+            if (isInherited) {
+                scheduler.resumeNotice(owner, 1, 0, number);
+            } else {
+                scheduler.addNewCall(owner, new Call(1, number));
+            }
+        }
+        for (int millis = 0; millis < 5_000; millis++) {
+            advanceTime(1);
+            posts.forEach(post -> post.fail(EndpointBatch.Failure.UNAVAILABLE));
+            posts.clear();
+        }
+        var postsByEndMillis = new TreeMap<Integer, Post>();
+        var deliveredNotices = new HashSet<Integer>();
+        int busyUntilMillis = 0;
+        for (int millis = 0; millis < 70_000; millis++) {
+            if (millis % 10 == 0) {
+                scheduler.addNewCall(owner, new Call(1, millis));
+            }
+            // An endpoint that makes progress has no overdue post.
+            recentPosts.clear();
+            advanceTime(1);
+            for (Post post : posts) {
+                assertThat(busyUntilMillis - millis).as("the queueing delay").isLessThan(1_000);
+                busyUntilMillis =
+                        Math.max(millis, busyUntilMillis) + post.listCalls().size();
+                postsByEndMillis.put(busyUntilMillis + roundTripMillis, post);
+            }
+            posts.clear();
+            Post ended = postsByEndMillis.remove(millis);
+            if (ended != null) {
+                listNumbers(ended).stream().filter(number -> number < 0).forEach(deliveredNotices::add);
+                ended.answer(_ -> new EndpointBatch.Outcome(true, null));
+            }
+        }
+
+        assertThat(deliveredNotices.size()).isEqualTo(20_000);
+    }
+
+    @Test
+    void deliversABacklogOfNoticesBesideSomeThatTheEndpointRefuses() {
+        for (int number = -3_000; number < 0; number++) {
+            scheduler.resumeNotice(owner, 1, 0, number);
+            if (number % 100 != 0) {
+                acceptedCalls.add(new Call(1, number));
+            }
+        }
+
+        assertThat(Set.copyOf(serveRefusingNegativeNumbers(60_000))).isEqualTo(Set.copyOf(acceptedCalls));
     }
 
     @Test
@@ -437,9 +565,8 @@ class EndpointQueueTest {
     void deliversRequestsBesideInheritedNoticesThatTheEndpointRefuses() {
         scheduler.resumeCalls(
                 owner,
-                IntStream.range(0, 2_000)
-                        .<EndpointCall>mapToObj(index -> new Call(1, 19 - index))
-                        .toList());
+                IntStream.range(0, 20).mapToObj(number -> new Call(1, number)).toList());
+        IntStream.range(-1_980, 0).forEach(number -> scheduler.resumeNotice(owner, 1, 0, number));
         List<EndpointCall> deliveredCalls = new ArrayList<>();
         for (int number = 20; number < 120; number++) {
             scheduler.addNewCall(owner, new Call(1, number));

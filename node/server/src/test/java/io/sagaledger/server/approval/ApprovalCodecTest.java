@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.iso20022.PaymentDetails;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
@@ -92,6 +93,17 @@ class ApprovalCodecTest {
         assertThat(codec.getFormatFailureCount()).isEqualTo(2);
     }
 
+    @Test
+    void staysWithinTheEstimateOfALineWhoseRemittanceHasOnlyControlCharacters() {
+        byte[] details = PaymentDetails.ofRemittance("\u0001".repeat(15_000)).toByteArray();
+        TransferAttributes attributes =
+                TransferAttributes.NONE.withIso(new IsoData("M", 8, null, null, null, null, null, false, details));
+        ApprovalTask task =
+                createTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYEE, JSON_PARTICIPANT_ID, LONGEST_ID, attributes);
+
+        assertThat(writeLine(task).length()).isBetween(6 * 15_000, task.estimateBytes());
+    }
+
     private String readMessageId(ApprovalTask.Type type, ApprovalRole role, TransferId id) {
         String line = writeLine(
                 type, role, ISO_PARTICIPANT_ID, id, TransferAttributes.NONE.withRecalled(new RecalledPayment(500, 1)));
@@ -106,6 +118,15 @@ class ApprovalCodecTest {
             int participantId,
             TransferId id,
             TransferAttributes attributes) {
+        return writeLine(createTask(type, role, participantId, id, attributes));
+    }
+
+    private static ApprovalTask createTask(
+            ApprovalTask.Type type,
+            ApprovalRole role,
+            int participantId,
+            TransferId id,
+            TransferAttributes attributes) {
         boolean isRecall = type.name().startsWith("RECALL");
         boolean isCompensated = type == ApprovalTask.Type.CANCEL_NOTICE || type == ApprovalTask.Type.RECALL_COMPENSATED;
         var description = new ApprovalTask.Description(
@@ -114,7 +135,10 @@ class ApprovalCodecTest {
                 isCompensated ? Reason.EXPIRED : null,
                 new SagaDetails(PackedKey.of("key"), null, isRecall ? LONGEST_ID : null, attributes),
                 0);
-        var task = new ApprovalTask(type, role, participantId, participantId, id, 1, 2, 500, 1_500, description);
+        return new ApprovalTask(type, role, participantId, participantId, id, 1, 2, 500, 1_500, description);
+    }
+
+    private String writeLine(ApprovalTask task) {
         var line = new ByteWriter();
         codec.writeLine(task, 9, SETTINGS, line);
         return new String(new ByteReader(line.toByteArray()).readBytes(), StandardCharsets.UTF_8);

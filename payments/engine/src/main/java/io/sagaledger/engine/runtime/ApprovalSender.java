@@ -27,6 +27,9 @@ public interface ApprovalSender extends EndpointSender {
         ApprovalRole role = participant == null ? null : task.findEndpointRole(participant);
         if (participant != null && role != null) {
             sendApprovals(new ApprovalBatch(participant, role, calls), nowNanos);
+        } else if (participant != null && task.isSenderOutcome()) {
+            // The participant has stopped pulling and has no URL. It gets these once it has either again.
+            calls.onFailure(EndpointBatch.Failure.UNAVAILABLE);
         } else {
             // The endpoint was removed, or lost in a forced recovery. Nobody is left to notify, and undecided sagas
             // wait for a verdict or their deadline.

@@ -40,6 +40,9 @@ public record ApprovalTask(
     /** Recall notices have their own queues, because they can go to the other role's endpoint. */
     private static final int RECALL_ENDPOINT_OFFSET = ApprovalRole.values().length;
 
+    /** Likewise for the outcomes of a participant's own ISO 20022 messages. */
+    private static final int SENDER_OUTCOME_ENDPOINT_INDEX = 2 * RECALL_ENDPOINT_OFFSET;
+
     public enum Type {
         /** Asks for a verdict. */
         REQUEST,
@@ -105,9 +108,21 @@ public record ApprovalTask(
         return id.sequence() | (type == Type.RECALL_REQUESTED ? OutcomeNotices.RECALL_REQUEST_FLAG : 0);
     }
 
+    @Override
+    public long getNoticeId() {
+        return OutcomeNotices.toKey(role, getNoticeNumber());
+    }
+
+    /** Returns whether this is the outcome of an ISO 20022 message, which its sender gets whether or not it approves debits. */
+    public boolean isSenderOutcome() {
+        IsoData iso =
+                description == null ? null : description.details().attributes().iso();
+        return iso != null && iso.notifiesPayer() && role == ApprovalRole.PAYER && isNotice() && !isRecallNotice();
+    }
+
     /** Returns the role whose endpoint or streams get this call, or null if {@code participant} has none for it. */
     public @Nullable ApprovalRole findEndpointRole(Settings.Participant participant) {
-        if (isRecallNotice()) {
+        if (isRecallNotice() || isSenderOutcome()) {
             return participant.findRecallEndpoint(role);
         }
         boolean readsOwnOutcomes =
@@ -134,7 +149,7 @@ public record ApprovalTask(
 
     /** Covers the summary in JSON. Only streams carry documents, and they have no limit on a batch of lines. */
     private static int estimateIsoBytes(@Nullable IsoData iso) {
-        return iso == null ? 0 : ISO_FIELDS_BYTES + JSON_ESCAPE_BYTES / 2 * iso.paymentDetails().length;
+        return iso == null ? 0 : ISO_FIELDS_BYTES + JSON_ESCAPE_BYTES * iso.paymentDetails().length;
     }
 
     private static int estimateTextBytes(@Nullable String text) {
@@ -143,6 +158,13 @@ public record ApprovalTask(
 
     @Override
     public int getEndpointIndex() {
-        return role.getCode() + (isRecallNotice() ? RECALL_ENDPOINT_OFFSET : 0);
+        return computeEndpointIndex(role, isRecallNotice(), isSenderOutcome());
+    }
+
+    static int computeEndpointIndex(ApprovalRole role, boolean isRecallNotice, boolean isSenderOutcome) {
+        if (isRecallNotice) {
+            return RECALL_ENDPOINT_OFFSET + role.getCode();
+        }
+        return isSenderOutcome ? SENDER_OUTCOME_ENDPOINT_INDEX : role.getCode();
     }
 }

@@ -23,9 +23,11 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.NoticeVisitor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes of sagas that approval endpoints have not received yet. They are replicated, so a new owner delivers them. */
 public final class OutcomeNotices {
@@ -35,7 +37,7 @@ public final class OutcomeNotices {
     /** Like {@link #MAX_COUNT_PER_ENDPOINT}, for the notices' keys, references and metadata. */
     public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
 
-    /** Bounds the owner's queued calls too, which take more heap than their notices. */
+    /** Bounds the undelivered notices of one participant's recalls. */
     public static final int MAX_RECALL_BYTES_PER_REQUESTER = 8 << 20;
 
     /** From this multiple of the limits the share is smaller, which bounds the notices of an endpoint that stays offline. */
@@ -283,6 +285,25 @@ public final class OutcomeNotices {
         return KIND.get(row) == TransferKind.RECALL.getCode();
     }
 
+    public void forEachNotice(NoticeVisitor visitor) {
+        for (int rowIndex = 0; rowIndex < notices.size(); rowIndex++) {
+            Row row = notices.peekRow(rowIndex);
+            boolean isSenderOutcome = getRole(row) == ApprovalRole.PAYER
+                    && getDetailsHandle(row) != SlotTable.NO_SLOT
+                    && SagaDetails.notifiesPayer(details.get(getDetailsHandle(row)));
+            visitor.visitNotice(
+                    getParticipantId(row),
+                    ApprovalTask.computeEndpointIndex(getRole(row), isRecall(row), isSenderOutcome),
+                    row.get(KEY));
+        }
+    }
+
+    /** Returns the notice whose {@link ApprovalTask#getNoticeId} is {@code noticeId}, or null. */
+    public @Nullable ApprovalTask findTask(long noticeId) {
+        int rowIndex = notices.findRowIndex(noticeId);
+        return rowIndex < 0 ? null : createTask(notices.peekRow(rowIndex));
+    }
+
     /** Returns the notices in the order in which their sagas began. */
     public List<ApprovalTask> listTasks() {
         List<ApprovalTask> tasks = new ArrayList<>(notices.size());
@@ -343,7 +364,7 @@ public final class OutcomeNotices {
         return row.get(KEY) > 0 ? ApprovalRole.PAYER : ApprovalRole.PAYEE;
     }
 
-    private static long toKey(ApprovalRole role, long number) {
+    static long toKey(ApprovalRole role, long number) {
         return role == ApprovalRole.PAYER ? number : -number;
     }
 

@@ -6,6 +6,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.engine.PaymentMachine;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.message.StepReply;
@@ -32,7 +33,6 @@ import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -159,7 +159,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
 
     /** Activates the latest level, and returns what must then be equal on all replicas: its outputs, the state hash and reads. */
     List<Object> upgradeAndDescribeState() {
-        ReplicatedStateMachine machine = state.getMachine();
+        var machine = (PaymentMachine) state.getMachine();
         outputs = new Transcript.Outputs();
         machine.activateFeatureLevel(FeatureLevel.LATEST);
         List<Object> description = new ArrayList<>(List.of(
