@@ -10,7 +10,10 @@ final class CommitTracker {
     private final int localSite;
     private final long[] durableIndexes = new long[SITE_COUNT];
 
-    /** The term to which all indexes in this class belong. */
+    /** By site, the last committed entry that its voter has acknowledged in any term. No leader overwrites it, so only a rollback loses it. */
+    private final long[] syncedCommitIndexes = new long[SITE_COUNT];
+
+    /** The term to which all other indexes in this class belong. */
     private long term;
 
     /** The local log equals that of the term's leader up to here. */
@@ -40,6 +43,11 @@ final class CommitTracker {
 
     void discardAck(int site) {
         durableIndexes[site] = 0;
+        syncedCommitIndexes[site] = 0;
+    }
+
+    long getSyncedCommitIndex(int site) {
+        return syncedCommitIndexes[site];
     }
 
     void advanceMatchedIndex(long index) {
@@ -72,9 +80,21 @@ final class CommitTracker {
             });
         }
         advanceCommitIndex();
+        recordSyncedCommits();
         if (hasUnsentAck()) {
             broadcastIndex = durableIndexes[localSite];
             state.broadcastMessage(createAck());
+        }
+    }
+
+    private void recordSyncedCommits() {
+        long commitIndex = state.getCommitIndex();
+        // The acknowledgements are of this term's log, which has the committed entries if the last of them is its own.
+        if (state.log.contains(new EntryId(term, commitIndex))) {
+            for (int site = 0; site < SITE_COUNT; site++) {
+                syncedCommitIndexes[site] =
+                        Math.max(syncedCommitIndexes[site], Math.min(durableIndexes[site], commitIndex));
+            }
         }
     }
 

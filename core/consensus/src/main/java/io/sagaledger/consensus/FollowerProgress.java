@@ -15,14 +15,18 @@ final class FollowerProgress {
     private boolean probing;
 
     private long rewindCount;
+    /** The follower had synced the log up to here before any append with the current {@code rewindCount} was sent. */
+    private long syncedIndexAtRewind;
+
     private long followerCommitIndex;
     private long followerBootNonce;
     private long sendNanos;
 
-    FollowerProgress(RaftState state, int site) {
+    FollowerProgress(RaftState state, int site, long syncedCommitIndex) {
         this.state = state;
         this.log = state.log;
         this.site = site;
+        syncedIndexAtRewind = syncedCommitIndex;
         sentIndex = log.getLastIndex();
         windowStartIndex = sentIndex;
     }
@@ -37,11 +41,17 @@ final class FollowerProgress {
         }
     }
 
+    /** Returns whether the follower has lost entries that it acknowledged. {@code ackedIndex} cannot tell, because an ack can overtake a rejection. */
+    boolean provesRollback(Message.AppendRejection rejection) {
+        return rejection.rewindCount() == rewindCount && rejection.hint().index() < syncedIndexAtRewind;
+    }
+
     void onRejection(Message.AppendRejection rejection) {
         if (rejection.rewindCount() != rewindCount) {
             return;
         }
         rewindCount++;
+        syncedIndexAtRewind = Math.max(syncedIndexAtRewind, ackedIndex);
         sentIndex = Math.max(ackedIndex, log.findPossibleMatch(rejection.hint()).index());
         windowStartIndex = sentIndex;
         probing = sentIndex > ackedIndex && !log.contains(rejection.hint());

@@ -48,7 +48,7 @@ final class Leadership {
         bestConnectedNanos = node.time.getNanos();
 
         bestSuitedNanos = node.time.getNanos();
-        Arrays.setAll(followers, site -> new FollowerProgress(state, site));
+        Arrays.setAll(followers, site -> new FollowerProgress(state, site, commits.getSyncedCommitIndex(site)));
     }
 
     void appendPayload(byte[] payload) {
@@ -79,7 +79,7 @@ final class Leadership {
     }
 
     void resetFollower(int site) {
-        followers[site] = new FollowerProgress(state, site);
+        followers[site] = new FollowerProgress(state, site, commits.getSyncedCommitIndex(site));
         lease.discardSupport(site);
     }
 

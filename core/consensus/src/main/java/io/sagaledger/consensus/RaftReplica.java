@@ -107,13 +107,22 @@ final class RaftReplica {
             case Message.Ack ack -> onAck(site, ack);
             case Message.Append append when leadership == null -> receiver.onAppend(site, append);
             case Message.AppendRejection rejection
-            when leadership != null -> leadership.getFollower(site).onRejection(rejection);
+            when leadership != null -> onRejection(site, leadership.getFollower(site), rejection);
             case Message.VoteRequest request -> election.onVoteRequest(site, request);
             case Message.VoteGrant grant -> election.onVoteGrant(site, grant);
             case Message.LogExtension extension -> election.onLogExtension(extension.slice());
             case Message.LeadershipTransferRequest _ when leadership != null -> leadership.onTransferRequest(site);
             case Message.TimeoutNow _ when leadership == null -> election.onTimeoutNow();
             default -> {}
+        }
+    }
+
+    private void onRejection(int site, FollowerProgress follower, Message.AppendRejection rejection) {
+        if (follower.provesRollback(rejection)) {
+            // A higher incarnation removes that voter from every quorum, and makes it recover like a lost disk.
+            mergeIncarnations(state.getIncarnations().withNextIncarnation(state.members.getNodeId(site)));
+        } else {
+            follower.onRejection(rejection);
         }
     }
 
