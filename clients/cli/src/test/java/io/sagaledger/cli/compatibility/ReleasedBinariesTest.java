@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Follows docs/upgrade.md with the nodes, the Java client and the commands of each release. {@code bin/test-upgrade} runs it. */
+/** Follows docs/upgrade.md with the nodes, the Java client and the commands of each release. {@code bin/test} runs the upgrade from 0.5.0, and {@code bin/test-upgrade} all. */
 @Timeout(400)
 @EnabledIfSystemProperty(named = "releases.directory", matches = ".+")
 class ReleasedBinariesTest {
@@ -38,6 +39,9 @@ class ReleasedBinariesTest {
 
     private static final String ERROR_LOG = "command.log";
     private static final List<String> SITES = List.of("s1", "s2", "s3", "s4", "s5");
+
+    private static final ApiRequest FINALIZATION =
+            ApiRequest.createWrite(OPERATOR, "POST", "/v1/cluster/finalize-upgrade", null, "");
 
     /** Of account 1001, after {@link #checkReleasedCommands}. */
     private static final long FINAL_BALANCE = 10_000 - 400 + 100 - 52 + 30 - 10;
@@ -65,10 +69,71 @@ class ReleasedBinariesTest {
     void upgradesUnderLoadAndServesReleasedClients(String version, String absentSite) throws Exception {
         runUnderLoad(version, holdId -> {
             upgradeSites(absentSite);
-            awaitLevel(FeatureLevel.LATEST);
+            awaitLevel(FeatureLevel.OLDEST_WRITTEN);
             checkReleasedCommands(holdId);
             cluster.startNodes();
+            finalizeUpgrade();
         });
+    }
+
+    /** Two nodes are rolled back on the way, so each release also serves the shards that the other has owned. */
+    @Test
+    @Timeout(900)
+    void upgradesNodeByNodeUnderLoadAndRollsBackUntilTheFinalization() throws Exception {
+        runUnderLoad("0.5.0", holdId -> {
+            try (var workload = new MixedVersionWorkload(
+                    cluster.getNodes().stream().map(ClusterFile.Node::url).toList(),
+                    cluster.readClusterFile().getOperatorToken())) {
+                workload.awaitPayments();
+                for (String site : List.of("s1", "s2", "s3")) {
+                    switchRelease(site, false, workload);
+                }
+                assertThat(createClient("s1").sendUntilDefinite(FINALIZATION).status())
+                        .isEqualTo(409);
+                for (String site : List.of("s1", "s2")) {
+                    switchRelease(site, true, workload);
+                }
+                for (String site : List.of("s4", "s5", "s1", "s2")) {
+                    switchRelease(site, false, workload);
+                }
+                awaitLevel(FeatureLevel.LEVEL_5);
+                finalizeUpgrade();
+                workload.awaitPayments();
+                workload.stopAndCheck();
+            }
+            checkReleasedCommands(holdId);
+            runReleasedCommand("dev fault --directory cluster stop s1");
+            assertThat(startReleasedCommand("node --config cluster/sagaledger.yaml --id s1n1")
+                            .waitFor())
+                    .isEqualTo(78);
+            cluster.startNodes(List.of("s1"));
+        });
+    }
+
+    private void switchRelease(String site, boolean rollsBack, MixedVersionWorkload workload) throws Exception {
+        runReleasedCommand("dev fault --directory cluster stop " + site);
+        if (rollsBack) {
+            runReleasedCommand("dev fault --directory cluster restart " + site);
+        } else {
+            cluster.getFaults().restartNodes(List.of(site));
+        }
+        ApiClient api = createClient(site);
+        await().atMost(Duration.ofMinutes(3))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> api.sendOnce(ApiRequest.createGet(OPERATOR, "/readyz?caught_up=true"))
+                                .status()
+                        == 200);
+        assertThat(api.fetchJson("/v1/cluster/local")
+                        .get("build_version")
+                        .asText()
+                        .startsWith("0.5.0"))
+                .isEqualTo(rollsBack);
+        workload.awaitPayments();
+    }
+
+    private void finalizeUpgrade() throws Exception {
+        cluster.runCommand(List.of("cluster", "finalize-upgrade", "--cluster=" + cluster.getDirectory()));
+        awaitLevel(FeatureLevel.LATEST);
     }
 
     /** An operator follows the node-by-node procedure of the previous release, and then tries to roll that node back. */
@@ -88,7 +153,7 @@ class ReleasedBinariesTest {
             cluster.stopProcesses();
             cluster.startNodes();
 
-            awaitLevel(FeatureLevel.LATEST);
+            awaitLevel(FeatureLevel.OLDEST_WRITTEN);
             checkReleasedCommands(holdId);
             runReleasedCommand("transfer-group create --key upgraded --leg 1001:1002:7 --leg 1002:1001:7");
         });
@@ -96,7 +161,7 @@ class ReleasedBinariesTest {
 
     /** A restore replays the log that the release uploaded, and after it the activation of the new level. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.3.0"})
+    @ValueSource(strings = {"0.5.0", "0.4.0", "0.3.0"})
     void restoresArchivedCutsFromBeforeAndAfterTheUpgrade(String version) throws Exception {
         String archiveUrl = "file://" + Files.createDirectory(directory.resolve("archive"));
         var upgradeTime = new AtomicReference<Instant>();
@@ -106,6 +171,7 @@ class ReleasedBinariesTest {
             awaitCutAfter(archiveUrl, Instant.now());
             upgradeTime.set(Instant.now());
             upgradeSites(null);
+            finalizeUpgrade();
             checkReleasedCommands(holdId);
             awaitCutAfter(archiveUrl, Instant.now());
         });
