@@ -34,7 +34,8 @@ import java.util.stream.Stream;
 
 /**
  * Combines the shards' parts of a query at a cut with the money that is in a channel. An amount stops being an open hold when its
- * credit commits, an irrevocable credit counts as paid from its settlement on, and collected fees count as a balance all the way to their account. Every leg of a group counts as
+ * credit commits, an irrevocable credit counts as held by its payer, or in an audit as paid,
+ * and collected fees count as a balance all the way to their account. Every leg of a group counts as
  * settled if a shard of the cut knows of the commit, and otherwise none has moved.
  */
 public final class CutCombiner {
@@ -133,8 +134,9 @@ public final class CutCombiner {
         Map<Long, Long> creditedByPayer = new HashMap<>();
         repliesInTransit.forEach(
                 credit -> creditedByPayer.merge(credit.getPayer(), credit.getRequestedAmount(), Long::sum));
+        // The payee can apply other entries before such a credit, so adding it would show a balance that it never has.
+        creditsInTransit.forEach(credit -> creditedByPayer.merge(credit.getPayer(), -credit.getAmount(), Long::sum));
         Map<Long, Long> balanceChanges = new HashMap<>();
-        creditsInTransit.forEach(credit -> balanceChanges.merge(credit.getPayee(), credit.getAmount(), Long::sum));
         streamGroupMovements().forEach(movement -> {
             balanceChanges.merge(movement.account(), movement.getBalanceChange(), Long::sum);
             creditedByPayer.merge(movement.account(), -movement.getHeldChange(), Long::sum);

@@ -5,12 +5,14 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
@@ -47,6 +49,20 @@ class AttestedTransferTest {
         cluster.assertBalances(PAYER, 890, 0);
         deliverOnlyMessage();
         cluster.assertBalances(PAYEE, 110, 0);
+    }
+
+    @Test
+    void showsACreditInTransitAsHeldByItsPayer() {
+        var read = new GetAccounts(new long[] {PAYER, PAYEE});
+        submitTransfer("attested", false, attestPayee(PAYEE));
+
+        assertThat(((Response.Accounts) cluster.queryCut(read)).accounts())
+                .extracting(Response.Account::balance, Response.Account::held)
+                .containsExactly(tuple(900L, 100L), tuple(0L, 0L));
+        deliverOnlyMessage();
+        assertThat(((Response.Accounts) cluster.queryCut(read)).accounts())
+                .extracting(Response.Account::balance, Response.Account::held)
+                .containsExactly(tuple(900L, 0L), tuple(100L, 0L));
     }
 
     @Test

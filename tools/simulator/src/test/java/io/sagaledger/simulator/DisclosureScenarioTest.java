@@ -356,7 +356,7 @@ class DisclosureScenarioTest {
     }
 
     @Test
-    void countsACreditInTransitAsPaidAtACut() {
+    void countsACreditInTransitOnceAtACut() {
         CreateTransfer attested = createTransfer(payee);
         List<Operation> accountReads = new ArrayList<>();
         List<Operation> audits = new ArrayList<>();
@@ -370,7 +370,9 @@ class DisclosureScenarioTest {
 
         for (Operation read : accountReads) {
             List<Response.Account> accounts = ((Response.Accounts) scenario.awaitResponse(read)).accounts();
-            assertThat(accounts.getFirst().balance() + accounts.getLast().balance())
+            assertThat(accounts.getFirst().balance()
+                            + accounts.getFirst().held()
+                            + accounts.getLast().balance())
                     .isEqualTo(2 * Scenario.OPENING_BALANCE);
         }
         for (Operation audit : audits) {

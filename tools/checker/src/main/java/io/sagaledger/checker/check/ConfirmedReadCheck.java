@@ -7,10 +7,12 @@ import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Transfer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.SequencedCollection;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** P6: a confirmed read or a decline is at least as new as every response or notice, from any site, that arrived before it started. */
 final class ConfirmedReadCheck implements Check {
@@ -38,10 +40,12 @@ final class ConfirmedReadCheck implements Check {
                             sequence,
                             minimum));
             if (call.request().operation() == Operation.GET_ACCOUNTS) {
+                Map<Long, Long> amountsInTransit = sumAmountsInTransit(history, bounds, call);
                 call.result()
                         .accounts()
                         .forEach(view -> violations.requireThat(
-                                matchesCurrentEntry(history, bounds, call, view),
+                                matchesCurrentEntry(
+                                        history, bounds, call, view, amountsInTransit.getOrDefault(view.id(), 0L)),
                                 "a cut matches no current entry",
                                 call,
                                 view));
@@ -57,40 +61,60 @@ final class ConfirmedReadCheck implements Check {
         }
     }
 
+    /** Returns the entries of {@code account} that no response implied before {@code cut}, or the last that one did, and that it can include. */
+    private static List<Entry> listCandidateEntries(History history, SequenceBounds bounds, Call cut, long account) {
+        long maximum = bounds.getMaximum(account, cut.endMicros());
+        return history
+                .getFinalEntries(account)
+                .tailMap(bounds.getMinimum(account, cut.startMicros()), true)
+                .values()
+                .stream()
+                .takeWhile(entry -> entry.sequence() <= maximum)
+                .toList();
+    }
+
+    /** Returns, by payer, the greatest sum of the irrevocable credits to the accounts of {@code cut} that can have been in their channels. */
+    private static Map<Long, Long> sumAmountsInTransit(History history, SequenceBounds bounds, Call cut) {
+        Map<Long, Long> amountsByPayer = new HashMap<>();
+        for (Result.Account payee : cut.result().accounts()) {
+            long minimum = bounds.getMinimum(payee.id(), cut.startMicros());
+            for (Entry entry : listCandidateEntries(history, bounds, cut, payee.id())) {
+                Transfer credited = findConcurrentCredit(history, cut, entry);
+                if (credited != null && entry.sequence() > minimum && credited.isSettledWithoutReply()) {
+                    amountsByPayer.merge(credited.payer(), entry.amount(), Long::sum);
+                }
+            }
+        }
+        return amountsByPayer;
+    }
+
+    /** Returns the transfer of {@code entry} if that is a credit which was requested before the end of {@code cut}. */
+    private static @Nullable Transfer findConcurrentCredit(History history, Call cut, Entry entry) {
+        Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
+        return credited != null && history.wasAttemptedBy(credited, cut.endMicros()) ? credited : null;
+    }
+
     /**
-     * A cut has no sequence, and omits from held what is already credited, so it is matched by value. Its balance can include later credits that
-     * were certain. It answers only once those are applied, so every later read must have them.
+     * A cut has no sequence, so it is matched by value. Its balance is that of an entry, plus only the later legs of committed groups. It answers
+     * once those are applied, so every later read must have them. Its held amount omits what is credited, and adds what is in transit.
      */
     private static boolean matchesCurrentEntry(
-            History history, SequenceBounds bounds, Call cut, Result.Account account) {
-        SequencedCollection<Entry> entries = history.getFinalEntries(account.id())
-                .tailMap(bounds.getMinimum(account.id(), cut.startMicros()), true)
-                .sequencedValues();
-        long maximum = bounds.getMaximum(account.id(), cut.endMicros());
-        List<Entry> candidates =
-                entries.stream().takeWhile(entry -> entry.sequence() <= maximum).toList();
+            History history, SequenceBounds bounds, Call cut, Result.Account account, long maxAmountInTransit) {
         Set<Long> laterCreditSums = new HashSet<>(Set.of(0L));
-        for (Entry entry : candidates.reversed()) {
-            if (laterCreditSums.contains(account.balance() - entry.balance()) && entry.held() >= account.held()) {
+        for (Entry entry :
+                listCandidateEntries(history, bounds, cut, account.id()).reversed()) {
+            if (laterCreditSums.contains(account.balance() - entry.balance())
+                    && entry.held() + maxAmountInTransit >= account.held()) {
                 return true;
             }
-            Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
-            if (credited != null
-                    && mayBeCountedInAdvance(credited, cut)
-                    && history.wasAttemptedBy(credited, cut.endMicros())) {
+            Transfer credited = findConcurrentCredit(history, cut, entry);
+            if (credited != null && credited.groupId() != null) {
                 laterCreditSums.addAll(laterCreditSums.stream()
                         .map(sum -> sum + entry.amount())
                         .toList());
             }
         }
         return false;
-    }
-
-    /** A cut counts a leg from the commit of its group, and an irrevocable credit only if it reads the payer too. */
-    private static boolean mayBeCountedInAdvance(Transfer credited, Call cut) {
-        return credited.groupId() != null
-                || (credited.isSettledWithoutReply()
-                        && cut.result().accounts().stream().anyMatch(account -> account.id() == credited.payer()));
     }
 
     /** Returns whether the balance was too low at any entry from the newest that was acknowledged before the first attempt until the decline. */

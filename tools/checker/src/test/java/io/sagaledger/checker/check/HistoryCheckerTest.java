@@ -173,8 +173,8 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "false, true"})
-    void detectsCutThatCountsACreditInTransitWithoutReadingItsPayer(boolean readsPayer, boolean violates) {
+    @CsvSource({"0, 130, true", "30, 100, false", "61, 100, true"})
+    void permitsACreditInTransitOnlyAsHeldByItsPayer(long payerHeld, long payeeBalance, boolean violates) {
         history.removeCalls(Operation.TRANSFER, "s1");
         history.addCall(REQUEST, "s1", 10, 504, PROBLEM);
         history.events.removeIf(event ->
@@ -188,12 +188,10 @@ class HistoryCheckerTest {
                     new Entry(2, "t2", "hold", 10, 90, 10, time),
                     new Entry(1, null, "opening", 100, 100, 0, time));
         }
-        // The payee's balance is that of its first entry, plus the credit.
-        var payee = new Result.Account(ForgedHistory.PAYEE, "open", 130, 0, 0, null, null, null);
-        var payer = new Result.Account(ForgedHistory.PAYER, "open", 70, 0, 0, null, null, null);
-        addResponse(
-                Request.create(Operation.GET_ACCOUNTS),
-                Result.ofAccounts(readsPayer ? List.of(payer, payee) : List.of(payee)));
+        // The payee never had 130, which is the balance of its first entry plus the credit.
+        var payee = new Result.Account(ForgedHistory.PAYEE, "open", payeeBalance, 0, 0, null, null, null);
+        var payer = new Result.Account(ForgedHistory.PAYER, "open", 70, payerHeld, 0, null, null, null);
+        addResponse(Request.create(Operation.GET_ACCOUNTS), Result.ofAccounts(List.of(payer, payee)));
 
         assertThat(history.formatViolations().contains("P6: a cut matches no current entry"))
                 .isEqualTo(violates);

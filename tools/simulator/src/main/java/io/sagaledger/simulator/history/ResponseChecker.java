@@ -29,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
 /** Checks that each response shows a state that the final ledger passed through. */
@@ -219,11 +218,13 @@ final class ResponseChecker {
             if (credited && !settled && !GroupChecker.isLeg(transfer)) {
                 creditedAmounts.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
             } else if (settled && !credited) {
-                amountsInTransit.merge(transfer.payee(), transfer.capturedAmount(), Long::sum);
+                amountsInTransit.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
             }
         }
-        BiFunction<Response.Account, GroupCut.Change, Response.Account> revertChanges = (shown, change) ->
-                revertChange(shown, change.plus(new GroupCut.Change(amountsInTransit.getOrDefault(shown.id(), 0L), 0)));
+        List<Response.Account> settledAccounts = cut.getAccounts().stream()
+                .map(shown -> shown.withAmounts(
+                        shown.balance(), shown.held() - amountsInTransit.getOrDefault(shown.id(), 0L)))
+                .toList();
         ToLongFunction<Response.Account> creditedAmountOf = account -> {
             long minCreditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
             // The read does not show whether a payee outside it has been credited.
@@ -232,14 +233,13 @@ final class ResponseChecker {
                     ledger.getEntry(account.id(), account.sequence()).held() - account.held();
             return Math.clamp(omittedAmount, minCreditedAmount, maxCreditedAmount);
         };
-        Map<Long, GroupCut.Change> changes = new GroupCut(ledger, cut.getAccounts())
+        Map<Long, GroupCut.Change> changes = new GroupCut(ledger, settledAccounts)
                 .findChanges(operation, (shown, change) -> {
-                    Response.Account account = revertChanges.apply(shown, change);
+                    Response.Account account = revertChange(shown, change);
                     return matchesEntry(account, creditedAmountOf.applyAsLong(account));
                 });
-        for (Response.Account shown : cut.getAccounts()) {
-            Response.Account account =
-                    revertChanges.apply(shown, changes.getOrDefault(shown.id(), GroupCut.Change.NONE));
+        for (Response.Account shown : settledAccounts) {
+            Response.Account account = revertChange(shown, changes.getOrDefault(shown.id(), GroupCut.Change.NONE));
             checkAccount(operation, account, creditedAmountOf.applyAsLong(account));
         }
     }
