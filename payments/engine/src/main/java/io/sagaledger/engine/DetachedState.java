@@ -23,6 +23,10 @@ public final class DetachedState {
         return state.settings.getSettings();
     }
 
+    public boolean containsAccount(long id) {
+        return state.ledger.findAccount(id) != null;
+    }
+
     /** Returns, on the control shard, whether an account shard has not confirmed the latest settings. */
     public boolean hasUnconfirmedSettings() {
         return state.settings.getEnforcedVersion() < getSettings().version();

@@ -9,9 +9,11 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.runtime.CreditsInTransit;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
@@ -65,12 +67,7 @@ class DetachedStateTest {
         var _ = cluster.startRequest(
                 Principal.OPERATOR,
                 new PutRetention(0, 0, Patch.ofAbsent(), Patch.of("file:///source"), Retention.DEFAULT));
-        var channels = new ChannelState(TestCluster.SHARDING.getGroupCount());
-        for (TestReplica.SentMessage message : control.outbox) {
-            ByteWriter payload = new ByteWriter();
-            payload.writeRaw(message.bytes(), 0, message.bytes().length);
-            channels.appendMessage(message.destination(), payload);
-        }
+        ChannelState channels = copyOutbox(control);
         assertThat(channels.getOutboxes().getLastSequence(0)).isOne();
         Retention retention = Retention.DEFAULT.withArchiveUrl("file:///restored");
 
@@ -92,6 +89,41 @@ class DetachedStateTest {
 
         assertThat(replica.machine.getSettings().retention()).isEqualTo(retention);
         assertThat(replica.machine.getSettings()).isEqualTo(state.getMachine().getSettings());
+    }
+
+    @Test
+    void findsTheTransfersWhosePayeesWereCreatedAfterTheCut() {
+        long newPayee = TestCluster.findAccountId(1, TestCluster.PAYEE + 1);
+        cluster.setAttestsPayees(true);
+        cluster.createAccount(TestCluster.PAYER, null, 100);
+        cluster.createAccount(TestCluster.PAYEE, null, 0);
+        var payeeState = new DetachedState(
+                new SagaConfig(1, TestCluster.SHARDING, 0),
+                encodeChunks(cluster.getOwner(1).machine.takeSnapshot())::remove);
+        cluster.createAccount(newPayee, null, 0);
+        cluster.submitRequest(TestCluster.createRequest("old", TestCluster.PAYEE, 1, false));
+        var unpaid = (Response.Transfer) cluster.submitRequest(TestCluster.createRequest("new", newPayee, 1, false));
+
+        var credits = new CreditsInTransit(TestCluster.SHARDING);
+        for (int shard = 0; shard < TestCluster.SHARDING.shardCount(); shard++) {
+            TestReplica owner = cluster.getOwner(shard);
+            credits.addShard(
+                    shard,
+                    encodeChunks(new RuntimeState(FeatureLevel.LATEST, copyOutbox(owner))
+                            .takeSnapshot(owner.machine.takeSnapshot()))::remove);
+        }
+
+        assertThat(credits.listTransfersWithoutPayee(1, () -> payeeState)).containsExactly(unpaid.id());
+    }
+
+    private static ChannelState copyOutbox(TestReplica source) {
+        var channels = new ChannelState(TestCluster.SHARDING.getGroupCount());
+        for (TestReplica.SentMessage message : source.outbox) {
+            ByteWriter payload = new ByteWriter();
+            payload.writeRaw(message.bytes(), 0, message.bytes().length);
+            channels.appendMessage(message.destination(), payload);
+        }
+        return channels;
     }
 
     @Test

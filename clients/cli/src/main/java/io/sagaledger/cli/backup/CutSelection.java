@@ -15,7 +15,7 @@ final class CutSelection {
             names = "--time",
             paramLabel = "T",
             description =
-                    "Select the archive's last consistent cut before this RFC 3339 time, such as 2027-01-08T14:30:00Z. Default: the newest cut.")
+                    "Select the archive's last cut before this RFC 3339 time, such as 2027-01-08T14:30:00Z. Default: the newest cut.")
     private @Nullable OffsetDateTime time;
 
     @Option(

@@ -4,6 +4,7 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.cli.node.NewClusterOptions;
 import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.model.Retention;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.backup.ClusterRestorer;
 import io.sagaledger.server.backup.RestoreOptions;
@@ -87,9 +88,19 @@ public final class RestoreCommand implements Callable<Integer> {
                         source.getKeyFile(),
                         baseCatalogs));
         BackupManifest manifest = restorer.getManifest();
+        List<TransferId> unpaidIds = restorer.getTransfersWithoutPayee();
         System.out.printf(
-                "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",
-                manifest.clusterId(), manifest.startedAt(), restorer.getEpoch());
+                "%s backup of cluster %s from %s. Epochs continue above %d.%n",
+                unpaidIds.isEmpty() ? "Verified the" : "Restoring the INCONSISTENT",
+                manifest.clusterId(),
+                manifest.startedAt(),
+                restorer.getEpoch());
+        if (!unpaidIds.isEmpty()) {
+            System.err.printf(
+                    "warning: the cut is inconsistent. It lacks the payees of %d completed transfers, such as id=%s. "
+                            + "Restore another cut, or resolve them as 'audit --deep' lists them in the new cluster.%n",
+                    unpaidIds.size(), unpaidIds.getFirst().toApiString());
+        }
         restorer.getWarnings().forEach(warning -> System.err.println("warning: " + warning));
         Retention retention = restorer.getRetention();
         System.out.printf(

@@ -7,11 +7,13 @@ import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.runtime.CreditsInTransit;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.config.ArchiveConfig;
@@ -56,6 +58,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private final long settingsVersion;
     private final Retention retention;
     private final List<ArchiveCatalog> catalogs;
+    private final List<TransferId> transfersWithoutPayee;
     private final Set<String> warnings = new ConcurrentSkipListSet<>();
     private final List<Long> historyEndOffsets = new ArrayList<>();
 
@@ -108,7 +111,35 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                     .continueAfterRestore(earliestCutMillis, restoreMillis);
             retention = options.archiveUrl() == null ? continued : continued.withArchiveUrl(options.archiveUrl());
         }
+        transfersWithoutPayee = findTransfersWithoutPayee();
         catalogs = computeCatalogs(restoreMillis);
+    }
+
+    private List<TransferId> findTransfersWithoutPayee() throws IOException {
+        var credits = new CreditsInTransit(sharding);
+        for (int shard : IntStream.range(0, sharding.shardCount()).toArray()) {
+            try (ShardArchive archive = openArchive(shard)) {
+                var _ = archive.restoreState((_, chunks) -> credits.addShard(shard, chunks));
+            }
+        }
+        return BlockingTasks.runInParallel(sharding.shardCount(), computeDecoderCount(), shard -> {
+                    try (ShardArchive archive = openArchive(shard)) {
+                        return credits.listTransfersWithoutPayee(
+                                shard, () -> decodeState(archive, shard).getMachine());
+                    }
+                })
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static int computeDecoderCount() {
+        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, 1, MAX_THREAD_COUNT);
+    }
+
+    /** Returns the completed transfers whose payees were created after the cut. The cut is inconsistent if there is one. */
+    public List<TransferId> getTransfersWithoutPayee() {
+        return transfersWithoutPayee;
     }
 
     /** A cut that was read without a key proves that its archive is not encrypted, and a full backup does not. */
@@ -224,8 +255,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     @Override
     public void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException {
         Topology topology = cluster.createInitialTopology();
-        int threadCount = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, 1, MAX_THREAD_COUNT);
-        BlockingTasks.runInParallel(sharding.getGroupCount(), threadCount, shard -> {
+        BlockingTasks.runInParallel(sharding.getGroupCount(), computeDecoderCount(), shard -> {
             if (topology.getNode(shard, NodeIds.getSite(node)) == node) {
                 writeReplica(cluster.id(), shard, fileSystem);
             }
