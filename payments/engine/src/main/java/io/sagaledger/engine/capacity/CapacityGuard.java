@@ -76,6 +76,9 @@ public final class CapacityGuard {
     /** This fraction of the heap that is reserved for sagas, or a fortieth of the state limit, is the size of a {@link HeapReserve}. */
     private static final int LIGHT_RESERVE_DIVISOR = 8;
 
+    /** A payer's participant has few notices at a credit endpoint while they take at most this fraction of the free heap. */
+    private static final int LIGHT_PAYER_DIVISOR = 16;
+
     private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
@@ -280,10 +283,13 @@ public final class CapacityGuard {
         long ownBytes = chargesPayer
                 ? notices.getPayerBytes(payerParticipantId, participantId)
                 : notices.getBytes(ApprovalRole.PAYEE, participantId);
-        return ownBytes
-                <= Math.max(
-                        getUnallocatedSagaBytes(),
-                        Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
+        long freeBytes = Math.max(
+                getUnallocatedSagaBytes(), Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
+        // All payers together may use as much as remains free. Those with few notices may continue to twice that.
+        return ownBytes <= freeBytes
+                && (!context.getRules().boundsCreditEndpointNotices()
+                        || notices.getCappedBytes(participantId)
+                                <= (ownBytes <= freeBytes / LIGHT_PAYER_DIVISOR ? 2 : 1) * freeBytes);
     }
 
     /** Checks a new account. Without the limit on recent ones, each further flood would at once halve what remains for the others. */

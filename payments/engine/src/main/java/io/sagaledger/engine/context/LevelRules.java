@@ -292,6 +292,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether the notices for a credit endpoint also have a share of the heap for all payers together. */
+    public boolean boundsCreditEndpointNotices() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether a shard can ask for several units of a quota together, as the legs of a group need. */
     public boolean requestsQuotaCounts() {
         return isAtLeast(LEVEL_3);

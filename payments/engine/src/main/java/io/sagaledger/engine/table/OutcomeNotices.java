@@ -189,6 +189,12 @@ public final class OutcomeNotices {
         return endpoint.count * ROW_BYTES + endpoint.detailBytes;
     }
 
+    /** Like {@link #getBytes} of a credit endpoint, but each payer's participant counts with at most its share. */
+    public long getCappedBytes(int participantId) {
+        NoticeUsage.Endpoint endpoint = usage.getEndpoint(ApprovalRole.PAYEE, participantId);
+        return endpoint.cappedCount * ROW_BYTES + endpoint.cappedDetailBytes;
+    }
+
     /** Returns whether the payments of {@code payerParticipantId} have caused a large part of a credit endpoint's backlog. */
     public boolean exceedsPayerShare(int payerParticipantId, int payeeParticipantId) {
         NoticeUsage.Endpoint endpoint = usage.getEndpoint(ApprovalRole.PAYEE, payeeParticipantId);
