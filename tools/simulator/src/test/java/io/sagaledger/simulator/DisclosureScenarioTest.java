@@ -356,6 +356,16 @@ class DisclosureScenarioTest {
     }
 
     @Test
+    void attestsNoPayeeWhoseCreditCannotCommit() {
+        stopPayeeShard();
+        scenario.runFor(2 * SECOND);
+
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s1n2", new FindPayee(payee))))
+                .isNotInstanceOf(Response.Attestation.class);
+        assertThat(readLocalBalance("s1n2", payee)).isEqualTo(Scenario.OPENING_BALANCE);
+    }
+
+    @Test
     void countsACreditInTransitOnceAtACut() {
         CreateTransfer attested = createTransfer(payee);
         List<Operation> accountReads = new ArrayList<>();

@@ -158,6 +158,16 @@ final class CallExecutor {
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
     private void executeLocalRead(Principal principal, MachineRequest read, int sink, long callId) {
+        if (read.needsQuorum() && !replica.isServing()) {
+            // NOT_SERVING would make the router avoid this replica for the other local reads too.
+            replies.sendReply(
+                    sink,
+                    callId,
+                    Reply.createRefusal(
+                            Refusal.Kind.NO_QUORUM,
+                            "The replica of shard=%d has no quorum.".formatted(replica.getShard())));
+            return;
+        }
         timedReads.advanceLogFor(read);
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {

@@ -30,6 +30,11 @@ public interface MachineRequest {
         return true;
     }
 
+    /** Returns whether a replica without a quorum must refuse this read, although it need not be {@link #confirmed}. */
+    default boolean needsQuorum() {
+        return false;
+    }
+
     /** Returns the time that the log must have reached for a confirmed read at the cluster time {@code nowMillis}. It exceeds that by a few seconds at most. */
     default long getMinLogTimeMillis(long nowMillis) {
         return 0;

@@ -34,6 +34,12 @@ public record FindPayee(long account) implements Request.ForAccount, RowOperatio
         return false;
     }
 
+    /** An irrevocable credit that cannot commit would delay every read of its payer. */
+    @Override
+    public boolean needsQuorum() {
+        return true;
+    }
+
     @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
