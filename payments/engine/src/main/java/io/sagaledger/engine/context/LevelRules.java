@@ -297,6 +297,21 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether a new credit approval fails the undecided groups whose legs have skipped it, and waits for their end. */
+    public boolean endsGroupsOnCreditApproval() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether a cap declines only after a round that began after the debit had arrived. */
+    public boolean declinesAfterNewRound() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether a cap's pool counts exactly. Otherwise its amounts wrap around at 2^63. */
+    public boolean countsCapsExactly() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether a shard can ask for several units of a quota together, as the legs of a group need. */
     public boolean requestsQuotaCounts() {
         return isAtLeast(LEVEL_3);
