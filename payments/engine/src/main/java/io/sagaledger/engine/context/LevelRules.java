@@ -85,6 +85,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether an update of an alias or a setting can expect a version, and no update's key depends on that version. */
+    public boolean hasUpdateConditions() {
+        return isAtLeast(LEVEL_6);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */
