@@ -126,7 +126,7 @@ class IsoReturnProcessTest {
 
     @Test
     void forwardsTheRejectionOfARecall() throws Exception {
-        assertThat(south.sendMessage(formatRejection())).contains("RJCT", "has no recall");
+        assertThat(south.sendMessage(formatRejection("early"))).contains("RJCT", "has no recall");
         north.sendMessage(formatRecall("C1"));
 
         assertThat(listTexts(north.sendMessage(formatRejection()), "Cd")).containsExactly("AG01");

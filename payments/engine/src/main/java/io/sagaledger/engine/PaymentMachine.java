@@ -40,6 +40,7 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.ChannelReconciler;
@@ -330,6 +331,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public int getDestinationShard(MachineRequest write) {
+        if (write instanceof ExecuteMessage message && message.write() != null) {
+            return getDestinationShard(message.write());
+        }
         if (write instanceof ClaimTransaction claim && !claim.hasStartedTransfer()) {
             return context.getSharding().getShard(claim.account());
         }

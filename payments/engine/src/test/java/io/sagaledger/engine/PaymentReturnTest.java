@@ -9,15 +9,23 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.Map;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway pauses after some of the requests of a pacs.004, while a repetition of that message runs at another one. */
+@ParameterizedClass(name = "level={0}")
+@ValueSource(ints = {FeatureLevel.LEVEL_5, FeatureLevel.LEVEL_6})
 class PaymentReturnTest {
     private static final long RETURNED_AMOUNT = 100;
 
-    private final RecallFixture fixture = new RecallFixture(new TestCluster(), TestCluster.PAYEE);
+    private final RecallFixture fixture;
+
+    PaymentReturnTest(int featureLevel) {
+        fixture = new RecallFixture(TestCluster.createAtLevel(featureLevel), TestCluster.PAYEE);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})

@@ -40,6 +40,7 @@ import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -150,6 +151,48 @@ class RecallTest {
         cluster.advanceTime(Duration.ofDays(2).toMillis());
         cluster.expireSagas();
         assertThat(fixture.openRecall("excess").state()).isEqualTo(TransferState.HELD);
+    }
+
+    @Test
+    void keepsTheLimitOfRecallsIfGatewaysHaveReadBeforeItWasReached() {
+        List<TestRouteCall> calls = new ArrayList<>();
+        for (int index = 0; index <= GetRecallTotal.MAX_RECENT_RECALL_COUNT; index++) {
+            var call = new TestRouteCall(
+                    cluster,
+                    fixture.bank,
+                    CreateRecall.SPEC,
+                    Map.of(
+                            Field.ID,
+                            original.id().toApiString(),
+                            Field.KEY,
+                            "key-" + index,
+                            Field.REASON_CODE,
+                            "FRAD"));
+            call.executeNextRequest();
+            call.executeNextRequest();
+            calls.add(call);
+        }
+        TestRouteCall excess = calls.removeLast();
+
+        calls.forEach(call -> cluster.runSaga(new RejectHold(((Response.Transfer) call.awaitResult()).id())));
+
+        assertProblem((Response) excess.awaitResult(), ErrorCode.INVALID_STATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {AMOUNT - 1, AMOUNT})
+    void returnsTheWholePaymentAfterAPendingRefundHasExpired(long refundAmount) {
+        cluster.changeSettings(new PutParticipant("shop", Patch.of("http://shop.invalid/"), "secret"));
+        cluster.submitRequest(cluster.createRefund("pending", original, refundAmount));
+        Response.Transfer recall = fixture.openRecall("recall");
+        assertProblem(fixture.acceptRecall(recall, 0), ErrorCode.INVALID_STATE);
+        cluster.advanceTime(CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
+        cluster.expireSagas();
+        evictIdleCounters(1);
+
+        fixture.acceptRecall(recall, 0);
+
+        fixture.assertReturnedAmount(AMOUNT);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sagaledger.engine;
 
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Metadata;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
@@ -9,7 +10,12 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.transaction.MessageKey;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -78,13 +84,38 @@ final class TestRouteCall implements RouteCall {
             // Messages stay in transit while a handler confirms a read.
             Response response = request instanceof GetRefundOriginal
                     ? cluster.submitRequest(principal, request)
-                    : cluster.awaitResponse(principal, request);
+                    : cluster.awaitResponse(principal, wrapPaymentReturn(request));
+            if (response instanceof Response.MessageOutcome outcome && outcome.transferId() != null) {
+                response = cluster.getTransfer(outcome.transferId());
+            }
             if (response == null) {
                 submitRequest(principal, request, callback);
             } else {
                 callback.accept(response);
             }
         });
+    }
+
+    /** From level 6, a gateway submits the write of a pacs.004 as part of its message. */
+    private Request wrapPaymentReturn(Request request) {
+        if (cluster.getOwner(0).machine.getFeatureLevel() < FeatureLevel.LEVEL_6) {
+            return request;
+        }
+        return switch (request) {
+            case CreateRefund refund
+            when refund.attributes().getReturnKey() != null ->
+                new ExecuteMessage(createScope(refund.account(), refund.key()), refund, null);
+            case AcceptHold accept
+            when accept.returnKey() != null ->
+                new ExecuteMessage(
+                        createScope(cluster.getTransfer(accept.id()).payer(), accept.returnKey()), accept, null);
+            default -> request;
+        };
+    }
+
+    private ExecuteMessage.Scope createScope(long account, String key) {
+        return new ExecuteMessage.Scope(
+                new MessageKey(caller.participantId(), PackedKey.of(key), 0), 0, account, key, null);
     }
 
     @Override

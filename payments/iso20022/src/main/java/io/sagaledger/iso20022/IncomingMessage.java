@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message that has no fault as a whole. The BICs are the sender's claims, and have 11 characters.
  *
- * @param creationTime only of a message that moves money, which must have one. A time without an offset counts as UTC.
+ * @param creationTime null if it is absent or invalid in a message that moves no money. A time without an offset counts as UTC.
  * @param transactions at least one, in document order; each has the class that belongs to {@code type}, or is an {@link InvalidTransaction}
  */
 public record IncomingMessage(
         MessageType type,
         MessageReference reference,
         @Nullable Instant creationTime,
+        boolean hasTimeOffset,
         @Nullable String senderBic,
         @Nullable String receiverBic,
         List<Transaction> transactions) {

@@ -9,6 +9,7 @@ import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,21 @@ public final class LedgerValues {
                 uetr,
                 idText,
                 payerBic);
+    }
+
+    /** Returns whether the receiver of {@code transfer} got its id as the {@code TxId} or {@code RtrId}, because it has no transaction id that fits. */
+    public static boolean hasTransferIdAsTxId(TransferView transfer) {
+        PaymentReference payment =
+                toReference(transfer.id(), transfer.getTransactionId(), null, IsoData.EMPTY, ApprovalRole.PAYEE, null);
+        return transfer.id().toApiString().equals(payment.txId());
+    }
+
+    /** Returns the text of {@code reason}, truncated to the length of a {@code reference}, or null. */
+    public static @Nullable String toReferenceText(@Nullable StatusReason reason) {
+        String text = reason == null ? null : reason.text();
+        return text != null && text.codePointCount(0, text.length()) > CreateTransfer.MAX_REFERENCE_LENGTH
+                ? text.substring(0, text.offsetByCodePoints(0, CreateTransfer.MAX_REFERENCE_LENGTH))
+                : text;
     }
 
     /** Returns the {@code reason_code} for {@code reason}, or null if there is none or the ledger cannot store it. */

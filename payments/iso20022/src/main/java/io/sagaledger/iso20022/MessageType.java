@@ -33,6 +33,10 @@ public enum MessageType {
         return name;
     }
 
+    public boolean movesMoney() {
+        return this == CREDIT_TRANSFER || this == PAYMENT_RETURN;
+    }
+
     /** Returns the version that is written. */
     public int getVersion() {
         return version;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param message the message that carried the payment
  * @param clearingReference {@code ClrSysRef}, the id that the platform gave the payment
  * @param debtorAgentBic the payer's bank, within which {@code txId} is unique
+ * @param amount the original amount that a later message states; only a camt.056 is written with it
  */
 public record PaymentReference(
         @Nullable MessageReference message,
@@ -16,7 +17,23 @@ public record PaymentReference(
         @Nullable String txId,
         @Nullable String uetr,
         @Nullable String clearingReference,
-        @Nullable String debtorAgentBic) {
+        @Nullable String debtorAgentBic,
+        @Nullable Amount amount) {
+
+    public PaymentReference(
+            @Nullable MessageReference message,
+            @Nullable String instructionId,
+            @Nullable String endToEndId,
+            @Nullable String txId,
+            @Nullable String uetr,
+            @Nullable String clearingReference,
+            @Nullable String debtorAgentBic) {
+        this(message, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic, null);
+    }
+
+    public boolean hasMessageType(MessageType type) {
+        return message != null && message.definition().startsWith(type.getName());
+    }
 
     /** Returns the id for duplicate detection. {@code endToEndId} is unsuitable, because payers repeat it. */
     public @Nullable String getTransactionId() {
@@ -24,10 +41,16 @@ public record PaymentReference(
     }
 
     public PaymentReference withMessage(MessageReference value) {
-        return new PaymentReference(value, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic);
+        return new PaymentReference(
+                value, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic, amount);
+    }
+
+    public PaymentReference withAmount(Amount value) {
+        return new PaymentReference(
+                message, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic, value);
     }
 
     public PaymentReference withClearingReference(String value) {
-        return new PaymentReference(message, instructionId, endToEndId, txId, uetr, value, debtorAgentBic);
+        return new PaymentReference(message, instructionId, endToEndId, txId, uetr, value, debtorAgentBic, amount);
     }
 }

@@ -6,6 +6,4 @@ import org.jspecify.annotations.Nullable;
 public record RecallRequest(
         PaymentReference payment,
         @Nullable String recallId,
-        @Nullable Amount originalAmount,
-        @Nullable StatusReason reason)
-        implements Transaction {}
+        @Nullable StatusReason reason) implements Transaction {}

@@ -35,8 +35,8 @@ class FollowUpMessagesTest {
                 new PaymentReturn(GROUP_PAYMENT, null, AMOUNT, null));
         assertMessage(MessageWriter.writeReturns(HEADER, returns), MessageType.PAYMENT_RETURN, returns);
         List<RecallRequest> requests = List.of(
-                new RecallRequest(ORIGINAL, "C-1", AMOUNT, new StatusReason("bank.code-7", null)),
-                new RecallRequest(GROUP_PAYMENT, null, null, null));
+                new RecallRequest(ORIGINAL.withAmount(AMOUNT), "C-1", new StatusReason("bank.code-7", null)),
+                new RecallRequest(GROUP_PAYMENT, null, null));
         assertMessage(MessageWriter.writeRecallRequests(HEADER, requests), MessageType.RECALL_REQUEST, requests);
         List<RecallResolution> resolutions = Stream.of(RecallResolution.Status.values())
                 .map(status -> new RecallResolution(ORIGINAL, "S-1", status, REASON))
@@ -67,6 +67,8 @@ class FollowUpMessagesTest {
                 HEADER, List.of(new RecallResolution(ORIGINAL, null, RecallResolution.Status.ACCEPTED, null))));
         assertThat(readTransaction(xml.replace("<TxCxlSts>ACCR</TxCxlSts>", "")))
                 .isEqualTo(readTransaction(xml));
+        assertThat(readTransaction(xml.replace("<TxCxlSts>ACCR</TxCxlSts>", "").replace("CNCL", "IPYI")))
+                .isEqualTo(readTransaction(xml));
     }
 
     @Test
@@ -84,8 +86,8 @@ class FollowUpMessagesTest {
         assertThat(catchMessageFault(paymentReturn.replace(
                         "</NbOfTxs>", "</NbOfTxs><TtlRtrdIntrBkSttlmAmt Ccy='KWD'>5</TtlRtrdIntrBkSttlmAmt>")))
                 .hasMessageContaining("the sum 0.005");
-        String recall = decodeUtf8(
-                MessageWriter.writeRecallRequests(HEADER, List.of(new RecallRequest(ORIGINAL, null, null, null))));
+        String recall =
+                decodeUtf8(MessageWriter.writeRecallRequests(HEADER, List.of(new RecallRequest(ORIGINAL, null, null))));
         assertThat(catchMessageFault(recall.replace("<NbOfTxs>1", "<NbOfTxs>2")))
                 .hasMessageContaining("CtrlData/NbOfTxs '2'");
     }
@@ -129,9 +131,8 @@ class FollowUpMessagesTest {
                 .isEqualTo(new IncomingMessage(
                         type,
                         new MessageReference(HEADER.messageId(), type.getDefinition()),
-                        type == MessageType.PAYMENT_RETURN
-                                ? HEADER.creationTime().truncatedTo(ChronoUnit.SECONDS)
-                                : null,
+                        HEADER.creationTime().truncatedTo(ChronoUnit.SECONDS),
+                        true,
                         HEADER.senderBic(),
                         HEADER.receiverBic(),
                         List.copyOf(expected)));

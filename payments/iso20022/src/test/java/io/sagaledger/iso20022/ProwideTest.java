@@ -90,8 +90,8 @@ class ProwideTest {
 
     @Test
     void writesRecallAndResolution() {
-        byte[] request =
-                MessageWriter.writeRecallRequests(HEADER, List.of(new RecallRequest(ORIGINAL, "C-1", AMOUNT, REASON)));
+        byte[] request = MessageWriter.writeRecallRequests(
+                HEADER, List.of(new RecallRequest(ORIGINAL.withAmount(AMOUNT), "C-1", REASON)));
         assertThat(parseCompletely(decodeUtf8(request), MxCamt05600108::parse)
                         .getFIToFIPmtCxlReq()
                         .getUndrlyg()

@@ -428,7 +428,7 @@ public final class ResponseCodec {
     }
 
     /** Reads what {@link #writeResponse} wrote for a problem. */
-    static Response.Problem readProblem(ByteReader reader) {
+    public static Response.Problem readProblem(ByteReader reader) {
         int typeCode = reader.readByte();
         if (typeCode != PROBLEM) {
             throw new MalformedDataException("typeCode=%d is not that of a problem".formatted(typeCode));

@@ -129,13 +129,13 @@ final class IsoExchange implements OperationSource {
         try {
             Fields fields = context.clearFields();
             Operation operation = translator.translateDirectly(transaction, fields);
-            SubmitVerdict verdict = translator.findDirectVerdict(transaction, fields.getShardCount());
+            SubmitVerdict verdict = translator.findDirectVerdict(transaction);
             if (verdict != null) {
                 context.executor().executeRow(this, index, verdict);
             } else if (operation != null) {
                 context.executor().executeOperation(this, operation, fields, index, 0);
             } else {
-                context.executor().executeCall(this, index, call -> translator.executeTransaction(transaction, call));
+                context.executor().executeCall(this, index, call -> translator.executeTransaction(index, call));
             }
         } catch (RuntimeException exception) {
             recordResult(index, Responder.describeFailure(exception));

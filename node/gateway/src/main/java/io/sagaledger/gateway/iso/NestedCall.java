@@ -37,6 +37,11 @@ record NestedCall(RouteCall parent, Consumer<View> callback) implements RouteCal
     }
 
     @Override
+    public void runFanOut(int shardCount, Runnable task) {
+        parent.runFanOut(shardCount, task);
+    }
+
+    @Override
     public void sendView(View view) {
         callback.accept(view instanceof View.RefundedTransfer refunded ? refunded.transfer() : view);
     }

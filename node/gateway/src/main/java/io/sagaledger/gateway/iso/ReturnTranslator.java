@@ -1,98 +1,223 @@
 package io.sagaledger.gateway.iso;
 
+import io.sagaledger.gateway.iso.OutcomeBinding.Target;
+import io.sagaledger.gateway.iso.ReturnLookup.Probe;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.iso20022.IncomingMessage;
 import io.sagaledger.iso20022.LedgerValues;
-import io.sagaledger.iso20022.MessageReference;
 import io.sagaledger.iso20022.PaymentReturn;
-import io.sagaledger.iso20022.ReasonCodes;
-import io.sagaledger.iso20022.RecallRequest;
-import io.sagaledger.iso20022.RecallResolution;
-import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.transfer.FindRecall;
-import io.sagaledger.model.operation.transfer.RejectHold;
-import java.util.Objects;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Turns the transactions of a camt.056, a camt.029 or a pacs.004 into recalls, their rejections and refunds. */
-record ReturnTranslator(MessageReference message, Supplier<Fields> fieldsFactory) {
-    private static final Operation CREATE_RECALL = Operation.getByBatchName("create_recall");
+/** Executes the transaction at {@code index} of a pacs.004 as a refund, or as the accept of the open recall. */
+final class ReturnTranslator {
     private static final Operation CREATE_REFUND = Operation.getByBatchName("create_refund");
 
-    void requestRecall(RecallRequest request, Response.Transfer original, RouteCall call) {
-        Fields fields = createFields(original, request.reason())
-                .putString(Field.KEY, Objects.requireNonNullElse(request.recallId(), message.id()))
-                .putString(
-                        Field.REASON_CODE,
-                        Objects.requireNonNullElse(
-                                LedgerValues.toReasonCode(request.reason()), ReasonCodes.UNSPECIFIED));
-        NestedCall.executeRoute(CREATE_RECALL, fields, call);
+    private final IncomingMessage message;
+    private final int index;
+    private final PaymentReturn paymentReturn;
+    private final MessageValidity validity;
+    private final PaymentFinder finder;
+    private final Supplier<Fields> fieldsFactory;
+    private final RouteCall call;
+    private final OutcomeBinding binding;
+
+    ReturnTranslator(
+            IncomingMessage message,
+            int index,
+            MessageValidity validity,
+            PaymentFinder finder,
+            Supplier<Fields> fieldsFactory,
+            RouteCall call) {
+        this.message = message;
+        this.index = index;
+        this.validity = validity;
+        this.finder = finder;
+        this.fieldsFactory = fieldsFactory;
+        this.call = call;
+        paymentReturn = (PaymentReturn) message.transactions().get(index);
+        binding = new OutcomeBinding(
+                call,
+                message,
+                OutcomeBinding.createId(message, index, paymentReturn.returnId()),
+                paymentReturn.payment(),
+                paymentReturn.amount());
     }
 
-    void returnPayment(
-            PaymentReturn paymentReturn, Response.Transfer original, MessageValidity validity, RouteCall call) {
+    void returnPayment() {
+        binding.bindTarget(
+                this::findTarget,
+                target ->
+                        RecordingCall.executeUnlessRecorded(call, binding, target.account(), () -> selectKey(target)));
+    }
+
+    private void findTarget(RouteCall search, Consumer<Target> callback) {
         if (!validity.isCurrent()) {
-            call.sendView(validity.createProblem());
+            // An expired message stays expired, so only an early one needs a stored rejection.
+            (validity.creationTime().isAfter(validity.now()) ? search : call).sendView(validity.createProblem());
             return;
         }
-        String currency = paymentReturn.amount().currency();
-        if (!currency.equals(original.currency())) {
-            call.sendView(Response.Problem.ofInvalidField(
-                    Field.CURRENCY.getName(),
-                    "currency=%s differs from the payment's %s".formatted(currency, original.currency())));
-            return;
-        }
-        // The key has the scope of the account, which the bank's other keys and transaction ids share.
-        String returnId = paymentReturn.returnId() != null
-                ? paymentReturn.returnId()
-                : message.id() + " " + original.id().toApiString();
-        Fields fields = createFields(original, paymentReturn.reason())
-                .putString(Field.KEY, "pacs.004 " + returnId)
-                .putString(Field.REASON_CODE, LedgerValues.toReasonCode(paymentReturn.reason()))
-                .putInteger(Field.AMOUNT, paymentReturn.amount().minorUnits());
-        fields.putIsoData(IsoData.EMPTY);
-        NestedCall.executeRoute(CREATE_REFUND, fields, call);
-    }
-
-    /** Only a rejection has an effect, because the money of an accepted recall comes with a pacs.004. */
-    void resolveRecall(RecallResolution resolution, Response.Transfer original, RouteCall call) {
-        if (!call.getPrincipal().canAccess(original.payeeParticipantId())) {
-            call.sendView(Problems.NOT_PAYEE);
-            return;
-        }
-        String returnKey = "camt.029 " + Objects.requireNonNullElse(resolution.resolutionId(), message.id());
-        FindRecall.findRecall(call, fieldsFactory.get().getShardCount(), original.id(), returnKey, response -> {
-            if (Problems.isTransferNotFound(response)) {
-                call.sendView(new Response.Problem(
-                        ErrorCode.INVALID_STATE,
-                        "the payment with id=%s has no recall"
-                                .formatted(original.id().toApiString())));
-            } else if (response instanceof Response.Transfer recall
-                    && resolution.status() == RecallResolution.Status.REJECTED) {
-                call.submitRequest(
-                        new RejectHold(recall.id(), LedgerValues.toReasonCode(resolution.reason()), returnKey));
+        finder.searchPayment(paymentReturn.payment(), search, match -> {
+            TransferId missingId = finder.findMissingId(paymentReturn.payment(), match);
+            if (missingId != null) {
+                findDeletedTarget(missingId, match.result(), search, callback);
+            } else if (match.result() instanceof Response.Transfer original
+                    && match.inspected().size() == 1) {
+                checkOriginal(original, search, callback);
             } else {
-                call.sendView(response);
+                selectAmongHolders(match, search, callback);
             }
         });
     }
 
-    private Fields createFields(Response.Transfer original, @Nullable StatusReason reason) {
-        String text = reason == null ? null : reason.text();
-        if (text != null && text.codePointCount(0, text.length()) > CreateTransfer.MAX_REFERENCE_LENGTH) {
-            text = text.substring(0, text.offsetByCodePoints(0, CreateTransfer.MAX_REFERENCE_LENGTH));
+    /** A copy may have paid without a stored binding: at level 5, or before a forced recovery. Its payment stays the target. */
+    private void selectAmongHolders(PaymentFinder.Match match, RouteCall search, Consumer<Target> callback) {
+        List<Probe> probes = new ArrayList<>();
+        for (Response.Transfer holder : match.inspected()) {
+            listKeys(List.of(holder.id())).forEach(key -> probes.add(new Probe(Target.ofPayment(holder), key)));
         }
-        return fieldsFactory
+        new ReturnLookup(search, finder.getShardCount())
+                .findFirstReturn(probes, (probe, _) -> callback.accept(probe.target()), () -> {
+                    if (match.result() instanceof Response.Transfer original) {
+                        checkOriginal(original, search, callback);
+                    } else {
+                        search.sendView(match.result());
+                    }
+                });
+    }
+
+    private void checkOriginal(Response.Transfer original, RouteCall search, Consumer<Target> callback) {
+        if (hasCurrencyOf(original, search)) {
+            Target.findCreditedPayment(original, search, callback);
+        }
+    }
+
+    /** Ends {@code search} unless the result is true. */
+    private boolean hasCurrencyOf(Response.Transfer transfer, RouteCall search) {
+        String currency = paymentReturn.amount().currency();
+        if (!currency.equals(transfer.currency())) {
+            search.sendView(Response.Problem.ofInvalidField(
+                    Field.CURRENCY.getName(),
+                    "currency=%s differs from the payment's %s".formatted(currency, transfer.currency())));
+        }
+        return currency.equals(transfer.currency());
+    }
+
+    /** Retention can delete a payment before its open recall ends, or before the key of its refund expires. */
+    private void findDeletedTarget(TransferId id, Response miss, RouteCall search, Consumer<Target> callback) {
+        finder.searchRecall(paymentReturn.payment(), id, search, response -> {
+            if (response instanceof Response.Transfer recall) {
+                if (hasCurrencyOf(recall, search)) {
+                    callback.accept(new Target(id, recall.payer()));
+                }
+            } else if (Problems.isTransferNotFound(response)) {
+                findRefundedTarget(id, miss, search, callback);
+            } else {
+                search.sendView(response);
+            }
+        });
+    }
+
+    private void findRefundedTarget(TransferId id, Response miss, RouteCall search, Consumer<Target> callback) {
+        finder.searchShards(shard -> new FindRefundPayer(shard, id, true), search, response -> {
+            if (!(response instanceof Response.RefundTotal total)) {
+                search.sendView(Problems.isTransferNotFound(response) ? miss : response);
+                return;
+            }
+            var target = new Target(id, total.payer());
+            new ReturnLookup(search, finder.getShardCount())
+                    .findFirstReturn(
+                            createProbes(target, listKeys(List.of(id))),
+                            (_, refund) -> {
+                                if (hasCurrencyOf(refund, search)) {
+                                    callback.accept(target);
+                                }
+                            },
+                            () -> search.sendView(miss));
+        });
+    }
+
+    /** Returns the keys that a copy may have used for a payment with {@code originalIds}. The first one is that of level 6. */
+    private List<String> listKeys(List<TransferId> originalIds) {
+        List<String> keys = new ArrayList<>(List.of(binding.getId()));
+        if (paymentReturn.returnId() == null) {
+            originalIds.forEach(id ->
+                    keys.add(ReturnLookup.createLevel5Key(message.reference().id(), id)));
+        }
+        return keys.stream().distinct().toList();
+    }
+
+    private static List<Probe> createProbes(Target target, List<String> keys) {
+        return keys.stream().map(key -> new Probe(target, key)).toList();
+    }
+
+    /** Without {@code RtrId}, level 5 has a key per id of the payment. Release 0.5.0 may get a copy, so a new key waits for level 6. */
+    private void selectKey(Target target) {
+        if (!validity.isCurrent()) {
+            call.sendView(validity.createProblem());
+        } else if (paymentReturn.returnId() != null) {
+            executeRefund(target, binding.getId());
+        } else {
+            finder.searchPayment(paymentReturn.payment(), call, match -> {
+                if (match.result() instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem)) {
+                    call.sendView(problem);
+                    return;
+                }
+                // The retry that has repaired a payment has the key hash of its credit.
+                TransferId foundId = match.result() instanceof Response.Transfer found
+                                && found.id().keyHash() == target.id().keyHash()
+                        ? found.id()
+                        : target.id();
+                List<String> keys = listKeys(List.of(target.id(), foundId));
+                new ReturnLookup(call, finder.getShardCount())
+                        .findFirstReturn(
+                                createProbes(target, keys),
+                                (probe, _) -> executeRefund(target, probe.key()),
+                                () -> executeRefund(
+                                        target, binding.storesOutcomes() ? keys.getFirst() : keys.getLast()));
+            });
+        }
+    }
+
+    private void executeRefund(Target target, String key) {
+        RouteCall refundCall =
+                RecordingCall.create(call, binding, target.account(), IdempotencyKeys.spellKey(key), null);
+        if (!key.equals(binding.getId()) && repeatsEarlierTransaction()) {
+            refundCall.sendView(
+                    new Response.Problem(
+                            ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                            "an earlier transaction of this message returns the same amount of this payment; give each a RtrId"));
+            return;
+        }
+        Fields fields = fieldsFactory
                 .get()
-                .putString(Field.ID, original.id().toApiString())
-                .putString(Field.REFERENCE, text);
+                .putString(Field.ID, target.id().toApiString())
+                .putString(Field.KEY, key)
+                .putString(Field.REFERENCE, LedgerValues.toReferenceText(paymentReturn.reason()))
+                .putString(Field.REASON_CODE, LedgerValues.toReasonCode(paymentReturn.reason()))
+                .putInteger(Field.AMOUNT, paymentReturn.amount().minorUnits());
+        fields.putIsoData(IsoData.EMPTY);
+        NestedCall.executeRoute(CREATE_REFUND, fields, refundCall);
+    }
+
+    /** Under a key of level 5, such a transaction would be answered with the refund of the earlier one. */
+    private boolean repeatsEarlierTransaction() {
+        return message.transactions().subList(0, index).stream()
+                .anyMatch(earlier -> earlier instanceof PaymentReturn other
+                        && other.returnId() == null
+                        && other.amount().equals(paymentReturn.amount())
+                        && other.payment().equals(paymentReturn.payment()));
     }
 }

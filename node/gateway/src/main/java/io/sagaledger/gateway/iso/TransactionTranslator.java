@@ -20,7 +20,6 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -39,7 +38,8 @@ public final class TransactionTranslator {
     private final @Nullable MessageValidity validity;
 
     private final @Nullable CreditTransferTranslator creditTransfers;
-    private final ReturnTranslator returns;
+    private final RecallTranslator recalls;
+    private final Supplier<Fields> fieldsFactory;
 
     /** {@code fieldsFactory} returns empty fields, which are valid until its next call. */
     public TransactionTranslator(
@@ -51,14 +51,16 @@ public final class TransactionTranslator {
             Supplier<Fields> fieldsFactory) {
         this.sender = sender;
         this.message = message;
-        validity = message.creationTime() == null
-                ? null
-                : MessageValidity.of(message.creationTime(), settings.getNewest(), now);
-        finder = new PaymentFinder(settings, sender, message, fieldsFactory);
+        this.fieldsFactory = fieldsFactory;
+        validity = message.type().movesMoney()
+                ? MessageValidity.of(Objects.requireNonNull(message.creationTime()), settings.getNewest(), now)
+                : null;
+        finder =
+                new PaymentFinder(settings, sender, message, fieldsFactory.get().getShardCount());
         creditTransfers = validity == null
                 ? null
                 : new CreditTransferTranslator(settings, sender, options, validity, finder, fieldsFactory);
-        returns = new ReturnTranslator(message.reference(), fieldsFactory);
+        recalls = new RecallTranslator(message, finder, fieldsFactory);
     }
 
     public IncomingMessage getMessage() {
@@ -81,32 +83,28 @@ public final class TransactionTranslator {
     }
 
     /** Returns the verdict that {@code transaction} is, if it needs no read of its payment. */
-    public @Nullable SubmitVerdict findDirectVerdict(Transaction transaction, int shardCount) {
+    public @Nullable SubmitVerdict findDirectVerdict(Transaction transaction) {
         if (!(transaction instanceof StatusReport report) || report.status() == PaymentStatus.PENDING) {
             return null;
         }
         TransferId id = finder.findTransferId(report.payment());
-        return id != null && id.shard() < shardCount ? createVerdict(report, id) : null;
+        return id != null && !finder.hasTwoIds(report.payment())
+                ? createVerdict(report, id).withExpected(finder.createExpectation(report.payment()))
+                : null;
     }
 
-    /** Ends {@code call} with a transfer or a problem. It serves a transaction that is not direct. */
-    public void executeTransaction(Transaction transaction, RouteCall call) {
-        PaymentReference payment = transaction.payment();
-        switch (transaction) {
+    /** Ends {@code call} with a transfer or a problem. It serves the transaction at {@code index} if that is not direct. */
+    public void executeTransaction(int index, RouteCall call) {
+        switch (message.transactions().get(index)) {
             case CreditTransfer transfer ->
                 Objects.requireNonNull(creditTransfers).executeTransfer(transfer, call);
             case StatusReport report -> submitVerdict(report, call);
-            case StatusRequest _ -> finder.findPayment(payment, call, call::sendView);
-            case PaymentReturn paymentReturn ->
-                finder.findPayment(
-                        payment,
-                        call,
-                        original ->
-                                returns.returnPayment(paymentReturn, original, Objects.requireNonNull(validity), call));
-            case RecallRequest request ->
-                finder.findPayment(payment, call, original -> returns.requestRecall(request, original, call));
-            case RecallResolution resolution ->
-                finder.findPayment(payment, call, original -> returns.resolveRecall(resolution, original, call));
+            case StatusRequest request -> new StatusRequestTranslator(finder).findStatus(request.payment(), call);
+            case PaymentReturn _ ->
+                new ReturnTranslator(message, index, Objects.requireNonNull(validity), finder, fieldsFactory, call)
+                        .returnPayment();
+            case RecallRequest request -> recalls.requestRecall(request, index, call);
+            case RecallResolution resolution -> recalls.resolveRecall(resolution, index, call);
             case InvalidTransaction _ -> throw new IllegalArgumentException("an InvalidTransaction cannot be executed");
         }
     }
@@ -133,8 +131,7 @@ public final class TransactionTranslator {
 
     public StatusReport reportTransfer(Transaction transaction, TransferView transfer) {
         PaymentReference payment = getReportedReference(transaction, false);
-        boolean isAccepted = transaction instanceof RecallResolution
-                || (transaction instanceof RecallRequest && transfer.state() == TransferState.HELD);
+        boolean isAccepted = transaction instanceof RecallResolution || RecallTranslator.isOpenRecall(transfer);
         return isAccepted
                 ? new StatusReport(
                         payment.withClearingReference(transfer.id().toApiString()), PaymentStatus.ACCEPTED, null)

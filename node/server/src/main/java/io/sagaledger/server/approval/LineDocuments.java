@@ -84,9 +84,8 @@ final class LineDocuments {
         long originalAmount =
                 Objects.requireNonNull(details.attributes().recalled()).capturedAmount();
         var request = new RecallRequest(
-                createReference(),
+                createReference().withAmount(new Amount(originalAmount, amount.currency())),
                 task.id().toApiString(),
-                new Amount(originalAmount, amount.currency()),
                 createSenderReason());
         return MessageWriter.writeRecallRequests(
                 createHeader("", findBic(task.payeeParticipantId())), List.of(request));

@@ -3,6 +3,7 @@ package io.sagaledger.server.format;
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Delivery;
+import io.sagaledger.model.ExpectedPayment;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PartyAliases;
@@ -17,9 +18,11 @@ import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.EventSubscribers;
+import io.sagaledger.model.operation.transfer.MessageWrite;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -54,6 +57,8 @@ public enum SampleGenerator {
             Response.AccruedFees.class,
             MachineStatistics.class,
             SagaStatistics.class,
+            MessageWrite.class,
+            AcceptHold.class,
             Request.SettingsWrite.class,
             PutFee.class,
             Request.Fenceable.class,
@@ -163,6 +168,10 @@ public enum SampleGenerator {
         if (path.endsWith(".caps")) {
             // Release 0.4.0 has no such component, and the samples keep its bytes.
             return TreePMap.empty();
+        }
+        if (type.equals(ExpectedPayment.class)) {
+            // Release 0.5.0 has no such component, and ExpectedPaymentTest pins it.
+            return ExpectedPayment.ANY;
         }
         if (type.equals(ReplayGuard.class)) {
             // Release 0.4.0 has no such component, and the samples keep its bytes.

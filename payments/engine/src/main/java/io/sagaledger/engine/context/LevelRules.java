@@ -337,6 +337,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether every write of a pacs.004 is part of an {@code ExecuteMessage}, which stores its outcome. */
+    public boolean storesReturnOutcomes() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether the amount of a new recall includes the refunds of its original that are still in flight. */
+    public boolean recallsPendingRefunds() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

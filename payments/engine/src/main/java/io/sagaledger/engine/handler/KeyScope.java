@@ -7,7 +7,8 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.function.LongPredicate;
 
 /** One kind of idempotency keys. Each method takes only the writes for which {@link OperationHandlers#getKeyScope} returns this scope. */
-public sealed interface KeyScope permits KeyLookup, FencedWrites, RecallLookup, TransactionClaims, MessageOutcomes {
+public sealed interface KeyScope
+        permits KeyLookup, MessageExecutions, FencedWrites, RecallLookup, TransactionClaims, MessageOutcomes {
     long hashKey(Request write);
 
     KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain);

@@ -66,6 +66,7 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
@@ -111,6 +112,7 @@ public final class OperationHandlers {
     private final RecallLookup recallLookup;
     private final TransactionClaims claims;
     private final MessageOutcomes outcomes;
+    private final MessageExecutions executions;
     private final ClaimHolders claimHolders;
     private final AuditLog auditLog;
     private final TransferGroups groups;
@@ -136,6 +138,7 @@ public final class OperationHandlers {
         var transfers = new TransferQueries(state, history, keys);
         claimHolders = new ClaimHolders(state, history, engine, transfers);
         outcomes = new MessageOutcomes(state, history);
+        executions = new MessageExecutions(state, this, outcomes, keys, recallLookup);
         claims = new TransactionClaims(state, history, claimHolders, outcomes);
         var historyQueries = new HistoryQueries(state);
         var losses = new LossOperations(state);
@@ -148,6 +151,7 @@ public final class OperationHandlers {
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
         addHandler(CreateRefund.SPEC, starter::startRefund);
+        addHandler(ExecuteMessage.SPEC, executions::executeMessage);
         addHandler(CreateRecall.SPEC, recalls::startRecall);
         addHandler(GetRecallTotal.SPEC, recallLookup::getRecallTotal);
         addHandler(FindRecall.SPEC, recallLookup::findRecall);
@@ -250,9 +254,14 @@ public final class OperationHandlers {
         return handlersByCode[spec.code()] != null;
     }
 
+    public ApplyResult executeRequest(Caller caller, Request request) {
+        Response.Problem problem = executions.checkUnwrappedWrite(request);
+        return problem == null ? dispatchRequest(caller, request) : new ApplyResult.Ready(problem);
+    }
+
     // addHandler pairs each code with a handler of that spec's type.
     @SuppressWarnings("unchecked")
-    public ApplyResult executeRequest(Caller caller, Request request) {
+    ApplyResult dispatchRequest(Caller caller, Request request) {
         Handler<Request> handler =
                 (Handler<Request>) handlersByCode[request.getSpec().code()];
         if (handler == null) {
@@ -279,6 +288,7 @@ public final class OperationHandlers {
             case ClaimTransaction _ -> claims;
             case StoreMessageOutcome _ -> outcomes;
             case CreateRecall _ -> recallLookup;
+            case ExecuteMessage _ -> executions;
             default -> keys;
         };
     }
@@ -291,6 +301,9 @@ public final class OperationHandlers {
 
     /** Returns the problem of a write for which the shard lacks capacity or a refund total, or null. A problem of authorization takes precedence. */
     public Response.@Nullable Problem checkCapacity(Principal principal, Request write, int unappliedCount) {
+        if (write instanceof ExecuteMessage message && message.write() != null) {
+            return checkCapacity(principal, message.write(), unappliedCount);
+        }
         Response.Problem problem = capacity.checkWrite(principal, write, unappliedCount);
         if (problem == null && !losses.isEmpty() && write instanceof CreateRefund refund) {
             problem = LostDebits.checkRefund(refund, keys.hashKey(refund), losses);

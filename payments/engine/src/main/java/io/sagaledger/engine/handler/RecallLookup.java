@@ -39,7 +39,7 @@ final class RecallLookup implements KeyScope {
         return hashOriginal(((CreateRecall) write).original());
     }
 
-    private long hashOriginal(TransferId original) {
+    long hashOriginal(TransferId original) {
         return state.refunds.hashRecallKey(state.refunds.getKey(original));
     }
 
@@ -49,15 +49,23 @@ final class RecallLookup implements KeyScope {
         return recall != null && recall.isRecallOf(original) ? recall : null;
     }
 
+    /** A payment at its limit of recalls has no unused key. The owner admits one recall of a payment at a time, so the count is exact. */
     @Override
     public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
         var request = (CreateRecall) write;
-        if (hasKey(findOpenRecall(request.original()), request)) {
+        Saga open = findOpenRecall(request.original());
+        if (hasKey(open, request)) {
             return KeyUsage.Known.USED;
         }
+        // The open recall can end before this one is applied.
+        int openCount = open == null ? 0 : 1;
         Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(request.original());
         return mightContain.test(keyHash)
-                ? new KeyUsage.Unknown(history -> findByKey(search.apply(history), request) != null)
+                ? new KeyUsage.Unknown(history -> {
+                    List<TransferRecord> recent = search.apply(history);
+                    return findByKey(recent, request) != null
+                            || recent.size() + openCount >= GetRecallTotal.MAX_RECENT_RECALL_COUNT;
+                })
                 : KeyUsage.Known.UNUSED;
     }
 
@@ -77,10 +85,33 @@ final class RecallLookup implements KeyScope {
             return KeyLookup.answerRetry(request, open);
         }
         Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(request.original());
+        int openCount = open == null ? 0 : 1;
+        Response.Problem refusal = open == null ? describeLimit(request.original()) : describeOpenRecall(open);
         return new ApplyResult.Deferred(history -> {
-            TransferRecord ended = findByKey(search.apply(history), request);
-            return ended == null ? new ApplyResult.Resubmit(false) : KeyLookup.answerRetry(request, ended);
+            List<TransferRecord> recent = search.apply(history);
+            TransferRecord ended = findByKey(recent, request);
+            if (ended != null) {
+                return KeyLookup.answerRetry(request, ended);
+            }
+            return recent.size() + openCount >= GetRecallTotal.MAX_RECENT_RECALL_COUNT
+                    ? new ApplyResult.Ready(refusal)
+                    : new ApplyResult.Resubmit(false);
         });
+    }
+
+    static Response.Problem describeOpenRecall(Saga open) {
+        return new Response.Problem(
+                ErrorCode.RECALL_EXISTS,
+                "transfer id=%s has the open recall id=%s"
+                        .formatted(
+                                open.getOriginalId().toApiString(), open.getId().toApiString()));
+    }
+
+    private static Response.Problem describeLimit(TransferId original) {
+        return new Response.Problem(
+                ErrorCode.INVALID_STATE,
+                "transfer id=%s has had %d recalls within the key period, which is the limit"
+                        .formatted(original.toApiString(), GetRecallTotal.MAX_RECENT_RECALL_COUNT));
     }
 
     ApplyResult getRecallTotal(Caller caller, GetRecallTotal request) {
@@ -94,10 +125,7 @@ final class RecallLookup implements KeyScope {
             List<TransferRecord> recent = search.apply(history);
             return recent.size() < GetRecallTotal.MAX_RECENT_RECALL_COUNT || findByKey(recent, request) != null
                     ? total
-                    : new ApplyResult.Ready(new Response.Problem(
-                            ErrorCode.INVALID_STATE,
-                            "transfer id=%s has had %d recalls within the key period, which is the limit"
-                                    .formatted(original.toApiString(), GetRecallTotal.MAX_RECENT_RECALL_COUNT)));
+                    : new ApplyResult.Ready(describeLimit(original));
         });
     }
 

@@ -62,7 +62,7 @@ final class RecallOperations {
                 state.sagas.allocateId(lookup.hashKey(request)),
                 SagaDefinitions.RECALL,
                 payer.getCurrencyNumber(),
-                state.refunds.getRefundableAmount(request));
+                getRecalledAmount(request));
         var original = new RecalledPayment(request.originalCapturedAmount(), request.originalFinishedAtMillis());
         recall.setDetails(new SagaDetails(
                 request.packedKey().normalize(),
@@ -84,10 +84,7 @@ final class RecallOperations {
         String originalId = request.original().toApiString();
         Saga open = lookup.findOpenRecall(request.original());
         if (open != null) {
-            return new Response.Problem(
-                    ErrorCode.RECALL_EXISTS,
-                    "transfer id=%s has the open recall id=%s"
-                            .formatted(originalId, open.getId().toApiString()));
+            return RecallLookup.describeOpenRecall(open);
         }
         if (state.context.getTimeMillis() - request.originalFinishedAtMillis()
                 >= TimeUnit.DAYS.toMillis(CreateRecall.MAX_ORIGINAL_AGE_DAYS)) {
@@ -107,10 +104,18 @@ final class RecallOperations {
                     "transfer id=%s cannot be recalled, because release 0.1.0 may have dropped the total of its refunds"
                             .formatted(originalId));
         }
-        return state.refunds.getRefundableAmount(request) > 0
+        return getRecalledAmount(request) > 0
                 ? null
                 : new Response.Problem(
                         ErrorCode.INVALID_STATE, "transfer id=%s is refunded in full".formatted(originalId));
+    }
+
+    /** A refund in flight can still fail. If it completes instead, the accept is limited to what it has left. */
+    private long getRecalledAmount(CreateRecall request) {
+        return state.refunds.getRefundableAmount(request)
+                + (state.context.getRules().recallsPendingRefunds()
+                        ? state.refunds.getInFlightAmount(request.original())
+                        : 0);
     }
 
     /** Returns {@code amount} of the waiting {@code recall}, or returns why it stays open. */

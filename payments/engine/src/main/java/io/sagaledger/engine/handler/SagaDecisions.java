@@ -190,7 +190,7 @@ final class SagaDecisions {
                                 "epoch=" + request.epoch() + " is not the current epoch " + currentEpoch,
                                 null,
                                 hasEpochEndedWithoutEffect(request, transfer, currentEpoch))
-                        : findTxIdMismatch(request, transfer);
+                        : findMismatch(request, transfer);
             }
             return transfer.isVisibleTo(principal)
                     ? createProblem(
@@ -212,7 +212,7 @@ final class SagaDecisions {
             // The caller may be the payee's participant, and may have seen the credit already.
             return new ApplyResult.Resubmit(true);
         }
-        if (!effective || findTxIdMismatch(request, saga) != null) {
+        if (!effective || findMismatch(request, saga) != null) {
             return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)
@@ -234,10 +234,13 @@ final class SagaDecisions {
         return TransferResults.awaitState(context, caller, saga, ~TransferState.APPROVING.getBit());
     }
 
-    private static Response.@Nullable Problem findTxIdMismatch(SubmitVerdict verdict, TransferRecord transfer) {
-        return verdict.txId() == null || transfer.hasTransactionId(verdict.txId())
+    private static Response.@Nullable Problem findMismatch(SubmitVerdict verdict, TransferRecord transfer) {
+        Response.Problem mismatch = verdict.txId() == null || transfer.hasTransactionId(verdict.txId())
                 ? null
                 : TransactionIds.findTxIdMismatch(verdict.txId(), transfer.toResponse());
+        return mismatch == null && verdict.hasExpected()
+                ? verdict.expected().findMismatch(transfer.toResponse())
+                : mismatch;
     }
 
     /** A verdict that takes effect records its step with its own epoch and outcome, unless the step was recorded earlier. */

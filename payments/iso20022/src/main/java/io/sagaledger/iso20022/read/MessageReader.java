@@ -7,6 +7,7 @@ import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.ReasonCodes;
 import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.schema.SimpleTypes;
+import io.sagaledger.model.TransferId;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,12 +50,12 @@ public final class MessageReader {
                     layout.hasAssignment() ? header.findDescendant("Assgnr", "Agt") : header.findChild("InstgAgt"));
             String receiverBic = FieldReaders.findBic(
                     layout.hasAssignment() ? header.findDescendant("Assgne", "Agt") : header.findChild("InstdAgt"));
-            boolean movesMoney =
-                    layout.type() == MessageType.CREDIT_TRANSFER || layout.type() == MessageType.PAYMENT_RETURN;
+            XmlElement time = layout.type().movesMoney() ? header.getChild("CreDtTm") : findValidTime(header);
             return new IncomingMessage(
                     layout.type(),
                     reference,
-                    movesMoney ? FieldReaders.readTime(header.getChild("CreDtTm")) : null,
+                    time == null ? null : FieldReaders.readTime(time),
+                    time != null && hasOffset(time.text.trim()),
                     senderBic != null ? senderBic : envelope.findBic("Fr"),
                     receiverBic != null ? receiverBic : envelope.findBic("To"),
                     readTransactions(
@@ -62,6 +63,17 @@ public final class MessageReader {
         } catch (InvalidElementException fault) {
             throw fault.toMessageException(reference);
         }
+    }
+
+    /** The time of a message that moves no money only selects among the payments with one {@code TxId}, so it is optional. */
+    private static @Nullable XmlElement findValidTime(XmlElement header) {
+        XmlElement time = header.findChild("CreDtTm");
+        return time != null && SimpleTypes.DATE_TIME.validator().test(time.text.trim()) ? time : null;
+    }
+
+    /** The last hyphen of a time without an offset is in its date. */
+    private static boolean hasOffset(String time) {
+        return time.endsWith("Z") || time.contains("+") || time.lastIndexOf('-') > time.indexOf('T');
     }
 
     private static List<Transaction> readTransactions(
@@ -75,6 +87,10 @@ public final class MessageReader {
             // With several original messages, each transaction must name its own.
             XmlElement group = groups.size() == 1 ? XmlElement.checkSharedSize(groups.getFirst()) : null;
             List<XmlElement> children = container.getChildren(layout.transactionName());
+            if (children.isEmpty() && layout.type() == MessageType.STATUS_REPORT) {
+                children =
+                        groups.stream().filter(MessageReader::namesOnePayment).toList();
+            }
             if (elements.size() + children.size() > IncomingMessage.MAX_TRANSACTION_COUNT) {
                 throw new InvalidElementException(
                         ReasonCodes.INVALID_TRANSACTION_COUNT,
@@ -84,7 +100,8 @@ public final class MessageReader {
             for (XmlElement element : children) {
                 elements.add(element);
                 element.transactionNumber = elements.size();
-                transactions.add(reader.readTransaction(element, group));
+                transactions.add(
+                        reader.readTransaction(element, element.name.equals(layout.groupName()) ? element : group));
             }
         }
         if (elements.isEmpty()) {
@@ -100,5 +117,11 @@ public final class MessageReader {
             }
         }
         return transactions;
+    }
+
+    /** Each message of the platform has one payment, so the status of such a group is that of a transaction. */
+    private static boolean namesOnePayment(XmlElement group) {
+        XmlElement messageId = group.findChild("OrgnlMsgId");
+        return messageId != null && TransferId.parse(messageId.text) != null;
     }
 }

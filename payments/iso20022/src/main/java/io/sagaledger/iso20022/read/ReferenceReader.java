@@ -1,5 +1,6 @@
 package io.sagaledger.iso20022.read;
 
+import io.sagaledger.iso20022.Amount;
 import io.sagaledger.iso20022.MessageReference;
 import io.sagaledger.iso20022.PaymentReference;
 import io.sagaledger.iso20022.schema.SimpleTypes;
@@ -37,7 +38,8 @@ final class ReferenceReader {
                 readField(() -> transaction.findValue("OrgnlTxId", SimpleTypes.TEXT_35)),
                 readField(() -> transaction.findValue("OrgnlUETR", SimpleTypes.UETR)),
                 readField(() -> transaction.findValue(clearingReferenceName, SimpleTypes.TEXT_35)),
-                readField(() -> FieldReaders.findBic(transaction.findDescendant("OrgnlTxRef", "DbtrAgt"))));
+                readField(() -> FieldReaders.findBic(transaction.findDescendant("OrgnlTxRef", "DbtrAgt"))),
+                readField(this::findOriginalAmount));
     }
 
     void throwFirstFault() {
@@ -54,6 +56,12 @@ final class ReferenceReader {
                 : new MessageReference(
                         element.getChild("OrgnlMsgId").getValue(SimpleTypes.TEXT_35),
                         element.getChild("OrgnlMsgNmId").getValue(SimpleTypes.TEXT_35));
+    }
+
+    private @Nullable Amount findOriginalAmount() {
+        XmlElement own = transaction.findChild("OrgnlIntrBkSttlmAmt");
+        XmlElement element = own != null ? own : transaction.findDescendant("OrgnlTxRef", "IntrBkSttlmAmt");
+        return element == null ? null : FieldReaders.readAmount(element);
     }
 
     private <T> @Nullable T readField(Supplier<@Nullable T> reader) {

@@ -15,11 +15,15 @@ import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.iso20022.StatusRequest;
 import io.sagaledger.iso20022.Transaction;
 import io.sagaledger.iso20022.schema.SimpleTypes;
+import io.sagaledger.model.TransferId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the transaction elements of one message into values. */
 final class TransactionReader {
+    /** The confirmation of a camt.029 whose sender has initiated the return. */
+    private static final String RETURN_INITIATED = "IPYI";
+
     private final MessageLayout.Version version;
     private final MessageReference message;
     private final DetailsEncoder detailsEncoder;
@@ -45,13 +49,14 @@ final class TransactionReader {
                 : references.readOriginalReference(group, layout.clearingReferenceName());
         try {
             references.throwFirstFault();
-            if (payment.getTransactionId() == null && (isCreditTransfer || payment.clearingReference() == null)) {
+            if (payment.getTransactionId() == null && (isCreditTransfer || !hasPlatformId(payment))) {
                 throw new InvalidElementException(
                         ReasonCodes.MISSING_ELEMENT,
                         element,
                         isCreditTransfer
                                 ? "has neither PmtId/TxId nor PmtId/UETR"
-                                : "has none of OrgnlTxId, OrgnlUETR and " + layout.clearingReferenceName());
+                                : "has none of OrgnlTxId, OrgnlUETR and %s, and no OrgnlMsgId of this platform"
+                                        .formatted(layout.clearingReferenceName()));
             }
             return switch (layout.type()) {
                 case CREDIT_TRANSFER -> readCreditTransfer(element, payment);
@@ -64,7 +69,11 @@ final class TransactionReader {
                             element.findValue("RtrId", SimpleTypes.TEXT_35),
                             FieldReaders.readAmount(element.getChild("RtrdIntrBkSttlmAmt")),
                             findReason(element, group, "RtrRsnInf"));
-                case RECALL_REQUEST -> readRecallRequest(element, group, payment);
+                case RECALL_REQUEST ->
+                    new RecallRequest(
+                            payment,
+                            element.findValue("CxlId", SimpleTypes.TEXT_35),
+                            findReason(element, group, "CxlRsnInf"));
                 case RECALL_RESOLUTION ->
                     new RecallResolution(
                             payment,
@@ -78,6 +87,12 @@ final class TransactionReader {
         }
     }
 
+    private static boolean hasPlatformId(PaymentReference payment) {
+        return payment.clearingReference() != null
+                || (payment.message() != null
+                        && TransferId.parse(payment.message().id()) != null);
+    }
+
     private CreditTransfer readCreditTransfer(XmlElement element, PaymentReference payment) {
         return new CreditTransfer(
                 payment,
@@ -86,16 +101,6 @@ final class TransactionReader {
                 FieldReaders.readAccount(element, "CdtrAcct", ReasonCodes.INVALID_CREDITOR_ACCOUNT),
                 FieldReaders.findBic(element.getChild("CdtrAgt")),
                 detailsEncoder.encodeDetails(element, groupPaymentType, version.number()));
-    }
-
-    private static RecallRequest readRecallRequest(
-            XmlElement element, @Nullable XmlElement group, PaymentReference payment) {
-        XmlElement amount = element.findChild("OrgnlIntrBkSttlmAmt");
-        return new RecallRequest(
-                payment,
-                element.findValue("CxlId", SimpleTypes.TEXT_35),
-                amount == null ? null : FieldReaders.readAmount(amount),
-                findReason(element, group, "CxlRsnInf"));
     }
 
     private static PaymentStatus readStatus(XmlElement element, @Nullable XmlElement group) {
@@ -113,6 +118,9 @@ final class TransactionReader {
     private RecallResolution.Status readRecallStatus(XmlElement element) {
         boolean isInherited = messageConfirmation != null && element.findChild("TxCxlSts") == null;
         XmlElement code = isInherited ? Objects.requireNonNull(messageConfirmation) : element.getChild("TxCxlSts");
+        if (isInherited && code.text.trim().equals(RETURN_INITIATED)) {
+            return RecallResolution.Status.ACCEPTED;
+        }
         for (RecallResolution.Status status : RecallResolution.Status.values()) {
             if (code.text.trim().equals(isInherited ? status.getMessageCode() : status.getTransactionCode())) {
                 return status;

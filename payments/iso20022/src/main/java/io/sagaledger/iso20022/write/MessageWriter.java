@@ -99,8 +99,8 @@ public final class MessageWriter {
                 writeOriginalIds(output, request.payment());
                 output.writeValue("OrgnlUETR", request.payment().uetr(), SimpleTypes.UETR);
                 output.writeId("OrgnlClrSysRef", request.payment().clearingReference());
-                if (request.originalAmount() != null) {
-                    output.writeAmount("OrgnlIntrBkSttlmAmt", request.originalAmount());
+                if (request.payment().amount() != null) {
+                    output.writeAmount("OrgnlIntrBkSttlmAmt", request.payment().amount());
                 }
                 output.writeReason("CxlRsnInf", request.reason());
                 endTransaction(output, request.payment());

@@ -71,6 +71,7 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
@@ -101,6 +102,7 @@ public final class Operations {
             CreateTransfer.SPEC,
             CreateRefund.SPEC,
             CreateRecall.SPEC,
+            ExecuteMessage.SPEC,
             FindRecall.SPEC,
             GetRecallTotal.SPEC,
             ListRecalls.SPEC,

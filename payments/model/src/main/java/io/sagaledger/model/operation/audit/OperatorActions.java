@@ -48,6 +48,7 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -67,6 +68,7 @@ public final class OperatorActions {
         return request.getWorkClass().isWrite()
                 && !(request instanceof FencedWrite
                         || request instanceof ClaimTransaction
+                        || request instanceof ExecuteMessage
                         || request instanceof ResolveClaim
                         || request instanceof StoreMessageOutcome
                         || request instanceof RequestOutcomeNotice

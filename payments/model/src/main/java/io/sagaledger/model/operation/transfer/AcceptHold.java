@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The payee's participant accepts a hold; {@code amount} 0 captures all of it. A recall stores {@code returnKey}, which identifies a pacs.004. */
 public record AcceptHold(
-        TransferId id, long amount, @Nullable String returnKey) implements Request.ForTransfer, RowOperation {
+        TransferId id, long amount, @Nullable String returnKey)
+        implements Request.ForTransfer, RowOperation, MessageWrite {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
     private static final int AMOUNT = LAYOUT.addColumn();

@@ -8,18 +8,20 @@ import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.replica.machine.Sharding;
 
 /**
- * Executes a transaction of a pacs.004: it accepts the open recall of {@code original}, and is otherwise {@code refund}. Whichever it did first, a
+ * Executes a transaction of a pacs.004: it accepts the open recall of its original, and is otherwise {@code refund}. Whichever it did first, a
  * repetition does no more. The recall stores the refund's key for that, and the shard refuses a refund if a recall or a return came after these reads.
+ *
+ * @param creditMillis the {@link FindRecall#minTimeMillis} of the original
  */
-record PaymentReturnCall(RouteCall call, Response.Transfer original, CreateRefund refund) {
+record PaymentReturnCall(RouteCall call, CreateRefund refund, long creditMillis) {
     private static final Response.Problem RECALL_DECIDED = new Response.Problem(
             ErrorCode.OVERLOADED, "Another request has decided the recall. This one had no effect.");
 
     void startCall(int shardCount) {
         var read = new FindRecall(
-                new Sharding(shardCount).getShard(original.payee()),
-                original.id(),
-                GetRefundTotal.getCreditMillis(original),
+                new Sharding(shardCount).getShard(refund.account()),
+                refund.original(),
+                creditMillis,
                 refund.key(),
                 refund.amount());
         call.submitRequest(call.getPrincipal(), read, response -> {

@@ -67,7 +67,8 @@ final class RefundCall extends ReturnCall {
     @Override
     void submitWrite(Response.Transfer original, Request write) {
         if (isPaymentReturn) {
-            new PaymentReturnCall(call, original, (CreateRefund) write).startCall(shardCount);
+            new PaymentReturnCall(call, (CreateRefund) write, GetRefundTotal.getCreditMillis(original))
+                    .startCall(shardCount);
         } else {
             call.submitRequest(write);
         }
@@ -76,6 +77,25 @@ final class RefundCall extends ReturnCall {
     /** Only the original's record named the account that scopes the key, so without it every shard is asked for the account. */
     @Override
     void findEarlierRequest(Response.@Nullable Transfer original) {
+        if (!isPaymentReturn) {
+            findEarlierRefund(original);
+            return;
+        }
+        // A recall can be accepted without its original.
+        ShardSearch.searchShards(
+                call, shardCount, shard -> new FindRecall(shard, originalId, Long.MAX_VALUE), response -> {
+                    if (response instanceof Response.Transfer recall) {
+                        new PaymentReturnCall(call, createRetry(recall.payer(), recall.payee()), Long.MAX_VALUE)
+                                .startCall(shardCount);
+                    } else if (Problems.isTransferNotFound(response)) {
+                        findEarlierRefund(original);
+                    } else {
+                        call.sendView(response);
+                    }
+                });
+    }
+
+    private void findEarlierRefund(Response.@Nullable Transfer original) {
         if (original != null) {
             findEarlierRefund(original.payee(), Problems.TRANSFER_NOT_FOUND);
         } else {
@@ -89,25 +109,28 @@ final class RefundCall extends ReturnCall {
     private void findEarlierRefund(long payer, Response.Problem refusal) {
         call.submitRequest(call.getPrincipal(), new FindTransfer(payer, key, true), response -> {
             if (response instanceof Response.Transfer stored) {
-                // The shard compares the retry and waits for the outcome. If the key expires first, no second
-                // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
-                call.submitRequest(new CreateRefund(
-                        payer,
-                        key,
-                        stored.payee(),
-                        amount,
-                        originalId,
-                        0,
-                        0,
-                        Response.RefundTotal.UNREAD,
-                        timeoutMillis,
-                        reference,
-                        attributes));
+                call.submitRequest(createRetry(payer, stored.payee()));
             } else {
                 boolean hidden = Problems.isTransferNotFound(response)
                         || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;
                 call.sendView(hidden ? refusal : response);
             }
         });
+    }
+
+    /** The shard compares a retry and waits for its outcome. No new refund can start, because originalFinishedAtMillis=0 is outside the refund window. */
+    private CreateRefund createRetry(long payer, long payee) {
+        return new CreateRefund(
+                payer,
+                key,
+                payee,
+                amount,
+                originalId,
+                0,
+                0,
+                Response.RefundTotal.UNREAD,
+                timeoutMillis,
+                reference,
+                attributes);
     }
 }

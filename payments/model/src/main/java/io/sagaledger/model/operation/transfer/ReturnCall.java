@@ -112,39 +112,12 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
 
     /** Reads every shard, and passes the first response that is no problem to {@code callback}. Without one, it ends the call. */
     final void searchShards(IntFunction<Request> readFactory, Consumer<Response> callback) {
-        call.runFanOut(shardCount, () -> {
-            var search = new ShardSearch(callback);
-            for (int shard = 0; shard < shardCount; shard++) {
-                call.submitRequest(call.getPrincipal(), readFactory.apply(shard), search::onShardResponse);
+        ShardSearch.searchShards(call, shardCount, readFactory, response -> {
+            if (response.isProblem()) {
+                call.sendView(response);
+            } else {
+                callback.accept(response);
             }
         });
-    }
-
-    private final class ShardSearch {
-        private final Consumer<Response> callback;
-        private int remainingShardCount = shardCount;
-        private Response failure = Problems.TRANSFER_NOT_FOUND;
-
-        ShardSearch(Consumer<Response> callback) {
-            this.callback = callback;
-        }
-
-        void onShardResponse(Response response) {
-            if (remainingShardCount == 0) {
-                return;
-            }
-            if (!(response instanceof Response.Problem)) {
-                remainingShardCount = 0;
-                callback.accept(response);
-                return;
-            }
-            // A shard that did not answer may have the result, so its error takes precedence over "not found".
-            if (!Problems.isTransferNotFound(response)) {
-                failure = response;
-            }
-            if (--remainingShardCount == 0) {
-                call.sendView(failure);
-            }
-        }
     }
 }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a refund or a recall from the payee {@code account()} of a completed {@code original()}, with what a gateway has read about that. */
-public sealed interface ReturnRequest extends Request.Payment permits CreateRefund, CreateRecall {
+public sealed interface ReturnRequest extends Request.Payment, MessageWrite permits CreateRefund, CreateRecall {
     TransferId original();
 
     long originalCapturedAmount();

@@ -6,7 +6,10 @@ import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.codec.RowRecord;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.ExpectedPayment;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -16,6 +19,7 @@ import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowDecoder;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
@@ -32,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reasonCode has no effect if {@code approved}
  * @param txId the {@code OrgnlTxId} of a pacs.002. The verdict is refused if it contradicts the transfer.
+ * @param expected the other references of a pacs.002, likewise. Any but {@link ExpectedPayment#ANY} needs level 6.
  */
 public record SubmitVerdict(
         TransferId id,
@@ -39,7 +44,8 @@ public record SubmitVerdict(
         boolean approved,
         long epoch,
         @Nullable String reasonCode,
-        @Nullable String txId)
+        @Nullable String txId,
+        ExpectedPayment expected)
         implements Request.ForTransfer, RowOperation {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
@@ -50,6 +56,7 @@ public record SubmitVerdict(
 
     private static final int HAS_REASON_CODE = 1;
     private static final int HAS_TX_ID = 2;
+    private static final int HAS_EXPECTED = 4;
 
     public static final OperationSpec<SubmitVerdict> SPEC = new OperationSpec<>(
             101,
@@ -75,6 +82,16 @@ public record SubmitVerdict(
         this(id, role, approved, epoch, reasonCode, null);
     }
 
+    public SubmitVerdict(
+            TransferId id,
+            ApprovalRole role,
+            boolean approved,
+            long epoch,
+            @Nullable String reasonCode,
+            @Nullable String txId) {
+        this(id, role, approved, epoch, reasonCode, txId, ExpectedPayment.ANY);
+    }
+
     /** Creates the verdict of the payer's participant. */
     public SubmitVerdict(TransferId id, boolean approved, long epoch) {
         this(id, ApprovalRole.PAYER, approved, epoch, null);
@@ -94,6 +111,44 @@ public record SubmitVerdict(
                 reasonCode);
     }
 
+    public SubmitVerdict withExpected(ExpectedPayment newExpected) {
+        return new SubmitVerdict(id, role, approved, epoch, reasonCode, txId, newExpected);
+    }
+
+    public boolean hasExpected() {
+        return !expected.equals(ExpectedPayment.ANY);
+    }
+
+    @Override
+    public int getMinFeatureLevel() {
+        return hasExpected() ? FeatureLevel.LEVEL_6 : SPEC.minFeatureLevel();
+    }
+
+    /** A shard at level 5 cannot compare {@code expected}, so the gateway does. */
+    @Override
+    public void continueCall(Response response, RouteCall call) {
+        if (hasExpected() && response instanceof Response.Problem problem && problem.code() == ErrorCode.CONFLICT) {
+            submitAfterComparison(call, false);
+        } else {
+            call.sendView(response);
+        }
+    }
+
+    /** The references of a transfer never change, so a local read that agrees with them is sufficient. */
+    private void submitAfterComparison(RouteCall call, boolean confirmed) {
+        call.submitRequest(call.getPrincipal(), new GetTransfer(id, confirmed), response -> {
+            Response problem =
+                    response instanceof Response.Transfer transfer ? expected.findMismatch(transfer) : response;
+            if (problem == null) {
+                call.submitRequest(withExpected(ExpectedPayment.ANY));
+            } else if (confirmed) {
+                call.sendView(problem);
+            } else {
+                submitAfterComparison(call, true);
+            }
+        });
+    }
+
     @Override
     public OperationSpec<?> getSpec() {
         return SPEC;
@@ -104,10 +159,14 @@ public record SubmitVerdict(
         target.startRecord(SPEC.code(), LAYOUT.getColumnCount());
         ID.setId(target.getRow(), id);
         target.set(ROLE, role.getCode());
-        target.set(TAIL_FLAGS, (reasonCode == null ? 0 : HAS_REASON_CODE) | (txId == null ? 0 : HAS_TX_ID));
+        target.set(
+                TAIL_FLAGS,
+                (reasonCode == null ? 0 : HAS_REASON_CODE)
+                        | (txId == null ? 0 : HAS_TX_ID)
+                        | (hasExpected() ? HAS_EXPECTED : 0));
         target.set(APPROVED, approved ? 1 : 0);
         target.set(EPOCH, epoch);
-        if (reasonCode != null || txId != null) {
+        if (reasonCode != null || txId != null || hasExpected()) {
             target.writeTail(this::writeTail);
         }
     }
@@ -119,6 +178,9 @@ public record SubmitVerdict(
         if (txId != null) {
             tail.writeString(txId);
         }
+        if (hasExpected()) {
+            expected.writeTo(tail);
+        }
     }
 
     private static SubmitVerdict readFields(Row row, ByteReader tail) {
@@ -128,6 +190,7 @@ public record SubmitVerdict(
                 row.get(APPROVED) != 0,
                 row.get(EPOCH),
                 (row.get(TAIL_FLAGS) & HAS_REASON_CODE) == 0 ? null : tail.readString(),
-                (row.get(TAIL_FLAGS) & HAS_TX_ID) == 0 ? null : tail.readString());
+                (row.get(TAIL_FLAGS) & HAS_TX_ID) == 0 ? null : tail.readString(),
+                (row.get(TAIL_FLAGS) & HAS_EXPECTED) == 0 ? ExpectedPayment.ANY : ExpectedPayment.readFrom(tail));
     }
 }
