@@ -296,6 +296,13 @@ public record Settings(
         return copyWith(copy -> {
             copy.participants = participants.plus(participant.name(), participant);
             copy.participantsById = participantsById.plus(participant.id(), participant);
+            Participant previous = participants.get(participant.name());
+            if (previous != null
+                    && previous.controls()
+                            .idRanges()
+                            .equals(participant.controls().idRanges())) {
+                return;
+            }
             copy.idRanges = getIdRangesExcept(participant.name());
             for (IdRange range : participant.controls().idRanges()) {
                 copy.idRanges = copy.idRanges.plus(range.from(), range);
@@ -342,6 +349,38 @@ public record Settings(
 
     public Settings withCaps(PSortedMap<Long, NetDebitCap> newCaps) {
         return copyWith(copy -> copy.caps = newCaps);
+    }
+
+    /** Returns equal settings that take additional memory only where they differ from {@code base}. */
+    public Settings shareStructureWith(Settings base) {
+        return copyWith(copy -> {
+            copy.participants = applyDifferences(base.participants, participants);
+            copy.participantsById = applyDifferences(base.participantsById, participantsById);
+            copy.tokens = applyDifferences(base.tokens, tokens);
+            copy.properties = applyDifferences(base.properties, properties);
+            copy.idRanges = applyDifferences(base.idRanges, idRanges);
+            copy.caps = applyDifferences(base.caps, caps);
+        });
+    }
+
+    /** Returns a map that equals {@code target}, and keeps the nodes and values of {@code base} that it can. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the contents takes linear time.
+    private static <K, V> PSortedMap<K, V> applyDifferences(PSortedMap<K, V> base, PSortedMap<K, V> target) {
+        if (base == target) {
+            return base;
+        }
+        PSortedMap<K, V> result = base;
+        for (K key : base.keySet()) {
+            if (!target.containsKey(key)) {
+                result = result.minus(key);
+            }
+        }
+        for (Map.Entry<K, V> entry : target.entrySet()) {
+            if (!entry.getValue().equals(base.get(entry.getKey()))) {
+                result = result.plus(entry.getKey(), entry.getValue());
+            }
+        }
+        return result;
     }
 
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {

@@ -88,11 +88,13 @@ final class ChannelLink {
             linksToFlush.add(this);
         }
         ByteWriter block = blocks[type.ordinal()];
+        if (block != null && block.size() >= MAX_BLOCK_BYTES) {
+            moveBlocksToFrame();
+            block = blocks[type.ordinal()];
+        }
         if (block == null) {
             block = new ByteWriter();
             blocks[type.ordinal()] = block;
-        } else if (block.size() >= MAX_BLOCK_BYTES) {
-            moveBlocksToFrame();
         }
         return block;
     }
@@ -104,6 +106,10 @@ final class ChannelLink {
                 ByteWriter frame = peer.beginMessage(MessageType.CHANNEL_ROWS, 0);
                 frame.writeCode(type);
                 frame.writeRaw(block.getArray(), 0, block.size());
+                if (block.size() > MAX_BLOCK_BYTES + LargePayloads.MIN_BYTES) {
+                    // Every link would keep the capacity of a large message.
+                    blocks[type.ordinal()] = null;
+                }
                 block.clear();
             }
         }

@@ -36,6 +36,7 @@ public final class ChannelSender implements ChannelProgress {
     private final IntSupplier maxProbeCount;
     private final SiteSubscriptions relayedSites = new SiteSubscriptions();
     private final StallDetector stalls;
+    private final LargeMessageWindow largeMessages;
 
     /** By destination, the highest sequence that one of its replicas has reported as applied. */
     private final long[] reportedSequences;
@@ -74,7 +75,9 @@ public final class ChannelSender implements ChannelProgress {
         localSite = context.getSite();
         reportedSequences = new long[context.getTopology().sharding().getGroupCount()];
         resumedSequences = new long[reportedSequences.length];
-        stalls = new StallDetector(reportedSequences.length, new Progress());
+        var progress = new Progress();
+        stalls = new StallDetector(reportedSequences.length, progress);
+        largeMessages = new LargeMessageWindow(progress, stalls);
     }
 
     /** Restarts the stall counts, because a follower probes only its own site. */
@@ -107,7 +110,14 @@ public final class ChannelSender implements ChannelProgress {
 
     private void sendLastMessage(int destination, ByteWriter message) {
         int ownerSite = destinations.getOwnerSite(destination);
-        if ((ownerSite == localSite || relayedSites.containsSite(ownerSite)) && hasValidSequences(destination)) {
+        if ((ownerSite == localSite || relayedSites.containsSite(ownerSite))
+                && hasValidSequences(destination)
+                && (message.size() < LargePayloads.MIN_BYTES
+                        || largeMessages.tryAdmitMessage(
+                                destination,
+                                getOutboxes().getLastSequence(destination),
+                                message.size(),
+                                context.getNowNanos()))) {
             links.getLocalLink(destination)
                     .addMessage(
                             ownerSite == localSite ? RowType.MESSAGE : RowType.MESSAGE_TO_RELAY,
@@ -216,6 +226,14 @@ public final class ChannelSender implements ChannelProgress {
         MessageQueue outbox = getOutboxes().loadQueue(destination);
         long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
         for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
+            int byteCount = outbox.getByteCount(sequence);
+            if (byteCount >= LargePayloads.MIN_BYTES
+                    && !largeMessages.tryAdmitMessage(destination, sequence, byteCount, context.getNowNanos())) {
+                if (sequence == receivedSequence + 1) {
+                    return;
+                }
+                break;
+            }
             ByteReader content = outbox.get(sequence);
             link.addMessage(
                     type,
@@ -234,6 +252,7 @@ public final class ChannelSender implements ChannelProgress {
         relayedSites.removeExpiredSites(nowNanos);
         if (replica.isServing()) {
             stalls.onTick(nowNanos, maxProbeCount.getAsInt());
+            largeMessages.onTick(nowNanos);
             if (!windows.isEmpty()) {
                 windows.entrySet().removeIf(entry -> updateWindow(entry.getKey(), entry.getValue()) == 0);
             }

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * The unacknowledged messages of a shard, by destination.
  *
  * <p>Nearly every message is acknowledged without being read again. Messages therefore go to one sequential buffer, which drops the
- * acknowledged ones when it is full. They move to a queue of their destination only when a queue is read or the buffer cannot grow.
+ * acknowledged ones when it is full. They move to a queue of their destination only when a queue is read, a message is large or the buffer cannot grow.
  */
 public final class Outboxes {
     private static final int MIN_BUFFER_BYTES = 1 << 10;
@@ -48,6 +48,12 @@ public final class Outboxes {
     }
 
     void appendMessage(int destination, ByteWriter message) {
+        if (message.size() >= LargePayloads.MIN_BYTES) {
+            moveToQueues();
+            getOrCreateQueue(destination).add(new ByteReader(message.getArray(), 0, message.size()));
+            counters.incrementAndGet(destination, LAST_SEQUENCE);
+            return;
+        }
         int recordBytes = HEADER_BYTES + message.size();
         if (recordBytes > buffer.length - endOffset) {
             reclaimBuffer(recordBytes);
@@ -125,13 +131,8 @@ public final class Outboxes {
     private void moveToQueues() {
         for (int offset = 0; offset < endOffset; offset += HEADER_BYTES + getLength(offset)) {
             if (isRetained(offset)) {
-                int destination = LittleEndian.getInt(buffer, offset);
-                MessageQueue queue = queues.get(destination);
-                if (queue == null) {
-                    queue = createQueue(destination);
-                    queues.put(destination, queue);
-                }
-                queue.add(new ByteReader(buffer, offset + HEADER_BYTES, getLength(offset)));
+                getOrCreateQueue(LittleEndian.getInt(buffer, offset))
+                        .add(new ByteReader(buffer, offset + HEADER_BYTES, getLength(offset)));
             }
         }
         endOffset = 0;
@@ -144,6 +145,15 @@ public final class Outboxes {
     private boolean isRetained(int offset) {
         return LittleEndian.getLong(buffer, offset + SEQUENCE_OFFSET)
                 > getTrimmedSequence(LittleEndian.getInt(buffer, offset));
+    }
+
+    private MessageQueue getOrCreateQueue(int destination) {
+        MessageQueue queue = queues.get(destination);
+        if (queue == null) {
+            queue = createQueue(destination);
+            queues.put(destination, queue);
+        }
+        return queue;
     }
 
     private MessageQueue createQueue(int destination) {

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.RecordBlock;
 import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.replica.channel.ChannelControl;
+import io.sagaledger.replica.channel.LargePayloads;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -20,13 +21,17 @@ public final class EntryBuilder {
     private static final int ESTIMATED_BYTES_PER_COLUMN = 4;
 
     private final RecordFormat<? extends MachineRequest> requestFormat;
-    private final MessageBlock messages;
+    private final MachineProtocol protocol;
     private final WriteBlock writes;
-    private final ByteWriter messageCommands = new ByteWriter();
     private final ByteWriter cutCommands = new ByteWriter();
     private final ByteWriter writeCommands = new ByteWriter();
     private final ByteWriter otherCommands = new ByteWriter();
-    private final ByteWriter scratch = new ByteWriter();
+
+    // These three are replaced after a large message, because every owner would keep its capacity.
+    private MessageBlock messages;
+    private ByteWriter messageCommands = new ByteWriter();
+    private ByteWriter scratch = new ByteWriter();
+    private boolean hasLargeMessage;
 
     /** 0 if the entry activates no level. */
     private int activatedLevel;
@@ -34,6 +39,7 @@ public final class EntryBuilder {
     private int addedBytes;
 
     public EntryBuilder(MachineProtocol protocol) {
+        this.protocol = protocol;
         messages = new MessageBlock(protocol);
         writes = new WriteBlock(protocol);
         requestFormat = protocol.getRequestFormat();
@@ -55,6 +61,7 @@ public final class EntryBuilder {
     /** Adds the next message of the channel from {@code source}, and consumes {@code content}. */
     public void addMessage(int source, long sequence, ByteReader content) {
         addedBytes += content.getRemaining();
+        hasLargeMessage |= content.getRemaining() >= LargePayloads.MIN_BYTES;
         messages.addMessage(source, sequence, content);
         if (messages.size() == RecordBlock.MAX_RECORD_COUNT) {
             endMessageBlock();
@@ -124,6 +131,12 @@ public final class EntryBuilder {
         moveBytes(otherCommands, payload);
         activatedLevel = 0;
         addedBytes = 0;
+        if (hasLargeMessage) {
+            hasLargeMessage = false;
+            messages = new MessageBlock(protocol);
+            messageCommands = new ByteWriter();
+            scratch = new ByteWriter();
+        }
         return payload.size() == payload.getArray().length ? payload.getArray() : payload.toByteArray();
     }
 

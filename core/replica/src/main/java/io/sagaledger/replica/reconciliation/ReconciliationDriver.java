@@ -13,6 +13,7 @@ import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public final class ReconciliationDriver {
     private static final long RETRY_NANOS = 100_000_000;
     /** Exceeds the commit of a resumption on a healthy network. */
     private static final long COMMIT_TIMEOUT_NANOS = 2_000_000_000;
+
+    /** Each description for the control shard has a peer's whole settings, and stays in memory at least until the peer is resumed. */
+    private static final long MAX_CONTROL_DESCRIPTION_BYTES = 4 << 20;
 
     private final HostContext context;
     private final ReplicaView replica;
@@ -39,6 +43,12 @@ public final class ReconciliationDriver {
      * from every replica of the peer without ending its ownership.
      */
     private final int[] callerSites;
+
+    /** The peers whose latest attempt has asked for a description, while they are suspended. */
+    private final BitSet describedPeers = new BitSet();
+
+    /** The size of the latest description. The initial value allows a single request. */
+    private long descriptionBytes = MAX_CONTROL_DESCRIPTION_BYTES;
 
     public ReconciliationDriver(
             HostContext context,
@@ -67,9 +77,20 @@ public final class ReconciliationDriver {
         for (int peer = suspensions.findSuspendedPeer(0); peer >= 0; peer = suspensions.findSuspendedPeer(peer + 1)) {
             if (context.getNowNanos() >= nextAttemptNanos[peer]) {
                 nextAttemptNanos[peer] = Long.MAX_VALUE;
+                describedPeers.clear(peer);
                 new Attempt(peer).inspectPeer(Call.InspectChannel.NO_DESCRIPTION);
             }
         }
+    }
+
+    private boolean tryAdmitDescription(int peer) {
+        if (replica.getShard() != context.getTopology().sharding().getControlShard()) {
+            return true;
+        }
+        long openCount =
+                describedPeers.stream().filter(getSuspensions()::isSuspended).count();
+        describedPeers.set(peer, openCount * descriptionBytes < MAX_CONTROL_DESCRIPTION_BYTES);
+        return describedPeers.get(peer);
     }
 
     private ChannelSuspensions getSuspensions() {
@@ -123,6 +144,8 @@ public final class ReconciliationDriver {
                 endAttempt(RETRY_NANOS);
             } else if (!local.showsLoss(position)) {
                 resumeChannels(inspected);
+            } else if (remote == null && !tryAdmitDescription(peer)) {
+                endAttempt(RETRY_NANOS);
             } else if (remote == null) {
                 remote = position;
                 LOGGER.warn(
@@ -132,6 +155,7 @@ public final class ReconciliationDriver {
                 inspectPeer(getReconciler()
                         .selectStartMillis(peer, Math.min(local.divergenceMillis(), position.divergenceMillis())));
             } else {
+                descriptionBytes = inspected.description().length;
                 results.readHistory(
                         getReconciler().compareEffects(peer, startMillis, inspected.description()),
                         comparison -> onCompared(inspected, comparison),

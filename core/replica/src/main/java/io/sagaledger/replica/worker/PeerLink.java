@@ -16,12 +16,13 @@ public final class PeerLink {
     private static final long BACKLOG_ROUND_TRIP_NANOS = 1_000_000_000L;
     private static final long RECENT_PONG_NANOS = 2_000_000_000L;
     private static final int MAX_FRAME_BYTES = 256 << 10;
+    private static final int INITIAL_FRAME_BYTES = 1_024;
 
     private final HostContext context;
     private final int index;
     private final int node;
     private final int worker;
-    private final ByteWriter frame = new ByteWriter(1024);
+    private ByteWriter frame = new ByteWriter(INITIAL_FRAME_BYTES);
     private int messageStart;
 
     /** The cut number in {@code frame}. Each frame repeats it, because frames can be lost or reordered. */
@@ -153,6 +154,10 @@ public final class PeerLink {
         if (!frame.isEmpty()) {
             endMessage();
             context.getEnvironment().sendFrame(node, worker, frame.toByteArray());
+            if (frame.size() > 2 * MAX_FRAME_BYTES) {
+                // Every link would keep the capacity of a large message.
+                frame = new ByteWriter(INITIAL_FRAME_BYTES);
+            }
             frame.clear();
             frameCutNumber = 0;
         }

@@ -40,6 +40,7 @@ final class ChannelCluster {
     private final List<Worker> workers;
     private Set<RowType> receivedTypes = EnumSet.noneOf(RowType.class);
     private long nowMillis;
+    private long receivedBytes;
 
     ChannelCluster(int shardCount) {
         Topology topology = Topology.createUniform(shardCount, 1, 1);
@@ -60,6 +61,10 @@ final class ChannelCluster {
         return workers.get(site).replicas.get(shard);
     }
 
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
     Set<RowType> takeReceivedTypes() {
         Set<RowType> types = receivedTypes;
         receivedTypes = EnumSet.noneOf(RowType.class);
@@ -68,8 +73,12 @@ final class ChannelCluster {
 
     /** Appends a message on the running replicas of {@code source}, and returns its sequence. */
     long sendMessage(int source, int destination) {
+        return sendMessage(source, destination, 1);
+    }
+
+    long sendMessage(int source, int destination, int payloadBytes) {
         var payload = new ByteWriter();
-        payload.writeByte(1);
+        payload.writeRaw(new byte[payloadBytes], 0, payloadBytes);
         long sequence = 0;
         for (Replica replica : listRunningReplicas(source)) {
             sequence = replica.sender.sendMessage(destination, payload);
@@ -137,6 +146,7 @@ final class ChannelCluster {
         }
 
         void onFrame(int fromNode, byte[] frame) {
+            receivedBytes += frame.length;
             var reader = new ByteReader(frame);
             PeerLink link = context.getLink(fromNode, reader.readVarInt());
             link.acceptFrame(reader.readLong(), reader.readVarLong());

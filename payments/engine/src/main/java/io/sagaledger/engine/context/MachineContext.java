@@ -176,14 +176,20 @@ public final class MachineContext {
     public void sendMessage(int destinationShard, Message message) {
         messageBuffer.clear();
         MessageCodec.writeMessage(message, messageBuffer);
+        sendEncodedMessage(destinationShard, message);
+    }
+
+    private void sendEncodedMessage(int destinationShard, Message message) {
         stateHash.add(destinationShard, messageBuffer);
         effects.accept(new Effect.SendMessage(destinationShard, messageBuffer, message));
     }
 
     /** Sends {@code message} from the control shard to every account shard. */
     public void broadcastMessage(Message message) {
+        messageBuffer.clear();
+        MessageCodec.writeMessage(message, messageBuffer);
         for (int shard = 0; shard < getSharding().shardCount(); shard++) {
-            sendMessage(shard, message);
+            sendEncodedMessage(shard, message);
         }
     }
 

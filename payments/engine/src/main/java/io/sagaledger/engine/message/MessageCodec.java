@@ -12,6 +12,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.settings.SettingsCache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -244,7 +245,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case ALLOWANCE_REQUEST ->
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());
-            case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(Settings.readFrom(reader));
+            case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(SettingsCache.SHARED.readSettings(reader));
             case MISSING_LEG ->
                 new Message.MissingLeg(TransferId.readFrom(reader), TransferId.readFrom(reader), reader.readBoolean());
             case WINDOW_PROGRESS ->

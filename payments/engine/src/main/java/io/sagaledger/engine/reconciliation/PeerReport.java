@@ -8,6 +8,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.settings.SettingsCache;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ record PeerReport(
                 reader.readVarLong(),
                 reader.readList(rules.repairsLosses() ? Loss::readFrom : Loss::readLevel2),
                 reader.readMap(ByteReader::readVarLong),
-                reader.readNullable(Settings::readFrom),
+                reader.readNullable(SettingsCache.SHARED::readSettings),
                 rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE,
                 reader.hasRemaining() ? reader.readList(SequenceRange::readFrom) : List.of(),
                 reader.hasRemaining() ? reader.readList(TransferId::readFrom) : List.of(),
