@@ -10,6 +10,7 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.EventSubscribers;
 import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.RequestRow;
 import java.lang.reflect.ParameterizedType;
@@ -17,6 +18,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +40,7 @@ class ProtocolCodecTest {
                 .hasSameClassAs(request)
                 .usingRecursiveComparison()
                 .withEqualsForType(CreateTransfer::equals, CreateTransfer.class)
+                .withEqualsForType(BitSet::equals, BitSet.class)
                 .isEqualTo(request);
         assertThat(reader.hasRemaining()).isFalse();
     }
@@ -163,6 +166,10 @@ class ProtocolCodecTest {
                         ? Metadata.EMPTY
                         : Metadata.of(Map.of("key", (String) generateValue(String.class, random)));
             case "io.sagaledger.model.PackedKey" -> PackedKey.of((String) generateValue(String.class, random));
+            case "io.sagaledger.model.operation.transfer.EventSubscribers" ->
+                EventSubscribers.of(
+                        List.of(random.nextInt(200), random.nextInt(1 << 24, Integer.MAX_VALUE)),
+                        List.of(random.nextInt(200)));
             default -> generateInstance((Class<?>) type, random);
         };
     }
