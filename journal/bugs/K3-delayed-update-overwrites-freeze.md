@@ -1,6 +1,6 @@
 # K3: An update that is delayed before a node reads it overwrites a later freeze
 
-Admitted in [the journal](../delayed-updates.md). **Fixed for a pause of the node. Given up for a delay outside it.**
+Admitted in [the journal](../delayed-updates.md). **Fixed for a pause of the node, and [for the Java client and the commands](F819-if-match-is-ignored.md). Given up for an update without `If-Match` that is delayed outside the node.**
 
 ## Symptom
 

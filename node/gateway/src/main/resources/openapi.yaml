@@ -843,6 +843,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/SettingsVersion'
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
@@ -931,6 +932,7 @@ paths:
         Only the operator can move it to another participant.
       parameters:
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/AliasVersion'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AliasTarget'}}}
@@ -949,6 +951,7 @@ paths:
         An unknown alias gets 404 alias_not_found, unless the key shows a retry.
       parameters:
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/AliasVersion'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AliasName'}}}
@@ -970,6 +973,7 @@ paths:
         - $ref: '#/components/parameters/ParticipantName'
         - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/SettingsVersion'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/CapUpdate'}}}
@@ -1000,6 +1004,7 @@ paths:
         - $ref: '#/components/parameters/ParticipantName'
         - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/SettingsVersion'
       responses:
         '200':
           description: No shard enforces a cap.
@@ -1284,6 +1289,17 @@ paths:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/settings-version:
+    get:
+      operationId: getSettingsVersion
+      tags: [operator]
+      summary: Read the version of the settings, for the If-Match of a cap or a participant (operator)
+      responses:
+        '200':
+          description: The version, which each change of any setting increases.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SettingsVersion'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/retention:
     get:
       operationId: getRetention
@@ -1551,6 +1567,16 @@ components:
         after the terminal state. A retry at any site returns the same transfer. The same key with a different
         operation or body gets 422 idempotency_key_reused. The quoted form "k" names the same key as k.
       schema: {$ref: '#/components/schemas/Key'}
+    AliasVersion:
+      name: If-Match
+      in: header
+      description: The version that the alias must have, with or without quotes. Any other gets 412.
+      schema: {type: string}
+    SettingsVersion:
+      name: If-Match
+      in: header
+      description: A version from GET /v1/settings-version. The request gets 412 if this setting was updated since.
+      schema: {type: string}
     UpdateKey:
       name: Idempotency-Key
       in: header
@@ -2009,7 +2035,7 @@ components:
         hash: {type: string, description: 32 hexadecimal digits that identify the alias within this cluster.}
         account: {type: integer, format: int64, nullable: true, description: Null once the alias is deleted.}
         participant: {type: string, nullable: true, description: Null unless a participant holds the account.}
-        version: {type: integer, description: '1 after the creation, one more after each move, and 0 once it is deleted.'}
+        version: {type: integer, description: '1 after the creation, one more after each move or update with If-Match, and 0 once it is deleted.'}
     AliasPage:
       type: object
       additionalProperties: false
@@ -2266,6 +2292,7 @@ components:
             - get_accrued_fees
             - sweep_fees
             - release_holds
+            - get_settings_version
             - get_retention
             - put_retention
             - put_participant
@@ -2829,6 +2856,12 @@ components:
         local_history_hours: {type: integer, minimum: 1}
         history_days: {type: integer, minimum: 1, nullable: true, description: Null keeps history for ever.}
         archive_url: {type: string, nullable: true, description: 'A file:// or s3:// URL. Null stops archiving.'}
+    SettingsVersion:
+      type: object
+      additionalProperties: false
+      required: [version]
+      properties:
+        version: {type: integer, format: int64}
     Retention:
       type: object
       description: The periods count from a transfer's terminal state.

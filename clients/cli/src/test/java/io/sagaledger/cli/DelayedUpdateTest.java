@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -30,6 +32,21 @@ class DelayedUpdateTest {
     @Test
     void keepsAFreezeAfterADelayedUnfreezeWithIfMatch() throws Exception {
         assertThat(readStatusAfterDelayedUnfreeze(881_001, true)).isEqualTo("frozen");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT /v1/fees/NZD", "POST /v1/batch", "DELETE /v1/cluster/drains/s5"})
+    void refusesIfMatchOnAWriteThatCannotEvaluateIt(String route) throws Exception {
+        LocalCluster cluster = SharedCluster.getReadyCluster();
+        String body = route.startsWith("PUT") ? ApiCaller.toJson("{'fixed':0,'basis_points':0}") : "";
+        String request =
+                "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nIf-Match: 1\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(route, cluster.readClusterFile().getOperatorToken(), body.length(), body);
+
+        assertThat(forwardRequest(
+                        request.getBytes(StandardCharsets.UTF_8),
+                        cluster.getNodes().getFirst().url()))
+                .isEqualTo(400);
     }
 
     private static String readStatusAfterDelayedUnfreeze(long account, boolean sendsIfMatch) throws Exception {

@@ -141,8 +141,12 @@ public final class SagaledgerClient implements AutoCloseable {
                 "POST", options.createPath(), message.clone(), kind, XmlResponses::readStatusReport);
     }
 
+    /** Opening an account fails with status 412 if it was frozen or closed during the call. */
     public CompletableFuture<Account> setAccountStatus(long id, Account.Status status) {
-        return updateAccount(id, "status", status, null);
+        return status == Account.Status.OPEN
+                ? submitConditionally(
+                        getTargets().forUnfreeze(id), createAccountLine(id, "status", status), Account.class)
+                : updateAccount(id, "status", status, null);
     }
 
     /** Fails with status 412 unless the account has {@code expectedVersion}. */
@@ -150,8 +154,10 @@ public final class SagaledgerClient implements AutoCloseable {
         return updateAccount(id, "status", status, expectedVersion);
     }
 
+    /** Fails with status 412 if it would raise a limit that was set during the call. */
     public CompletableFuture<Account> setAccountLimits(long id, Account.Limits limits) {
-        return updateAccount(id, "limits", limits, null);
+        return submitConditionally(
+                getTargets().forLimits(id, limits), createAccountLine(id, "limits", limits), Account.class);
     }
 
     /** Fails with status 412 unless the account has {@code expectedVersion}. */
@@ -500,14 +506,17 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRead(createAliasLine("lookup_alias", alias), Alias.class);
     }
 
-    /** Moves an alias to {@code account}, and completes when no new payment can use the previous one. */
+    /** Moves an alias to {@code account}, and completes when no new payment can use the previous one. Fails with status 412 if it moved during the call. */
     public CompletableFuture<Alias> updateAlias(Alias.Name alias, long account) {
-        return submitUpdate(createAliasLine("update_alias", alias).put("account", account), Alias.class);
+        return submitConditionally(
+                getTargets().forAlias(alias),
+                createAliasLine("update_alias", alias).put("account", account),
+                Alias.class);
     }
 
-    /** Completes when no new payment can use the alias. */
+    /** Completes when no new payment can use the alias. Fails with status 412 if it moved during the call. */
     public CompletableFuture<Alias> deleteAlias(Alias.Name alias) {
-        return submitUpdate(createAliasLine("delete_alias", alias), Alias.class);
+        return submitConditionally(getTargets().forAlias(alias), createAliasLine("delete_alias", alias), Alias.class);
     }
 
     /**
@@ -529,13 +538,19 @@ public final class SagaledgerClient implements AutoCloseable {
         return createLine(operation).put("type", alias.type()).put("value", alias.value());
     }
 
-    /** Sets a net debit cap, and completes when every shard enforces it. */
+    /** Sets a net debit cap, and completes when every shard enforces it. Fails with status 412 if a lower one was set during the call. */
     public CompletableFuture<Cap> putCap(String participant, String currency, long amount) {
-        return submitUpdate(createCapLine("put_cap", participant, currency).put("amount", amount), Cap.class);
+        ObjectNode line = createCapLine("put_cap", participant, currency).put("amount", amount);
+        return amount == 0
+                ? submitUpdate(line, Cap.class)
+                : submitConditionally(getTargets().forCap(participant, currency, amount), line, Cap.class);
     }
 
     public CompletableFuture<Cap> deleteCap(String participant, String currency) {
-        return submitUpdate(createCapLine("delete_cap", participant, currency), Cap.class);
+        return submitConditionally(
+                getTargets().forCap(participant, currency, null),
+                createCapLine("delete_cap", participant, currency),
+                Cap.class);
     }
 
     /** Fails with status 404 if the participant has no cap in {@code currency}. */
@@ -573,8 +588,12 @@ public final class SagaledgerClient implements AutoCloseable {
                 Settlement.Page.class);
     }
 
+    /** Ending a suspension fails with status 412 if the participant was changed during the call and is suspended. */
     public CompletableFuture<Participant> setParticipantStatus(String name, Participant.Status status) {
-        return updateParticipant(name, "status", status);
+        ObjectNode line = createLine("update_participant").put("name", name).putPOJO("status", status);
+        return status == Participant.Status.ACTIVE
+                ? submitConditionally(getTargets().forActivation(name), line, Participant.class)
+                : submitUpdate(line, Participant.class);
     }
 
     /** Replaces the ids that the participant's new accounts must have, and that no other's may have. An empty list removes them. */
@@ -700,6 +719,10 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRead(createLine("get_retention"), Retention.class);
     }
 
+    public CompletableFuture<SettingsVersion> getSettingsVersion() {
+        return submitLine(createLine("get_settings_version"), Operation.Kind.READ, SettingsVersion.class);
+    }
+
     public CompletableFuture<Retention> putRetention(RetentionUpdate update) {
         return submitUpdate(createLine("put_retention").setAll(update.copyFields()), Retention.class);
     }
@@ -717,8 +740,25 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private CompletableFuture<Account> updateAccount(
             long id, String field, Object value, @Nullable Long expectedVersion) {
-        ObjectNode line = createLine("update_account").put("id", id).putPOJO(field, value);
-        return submitUpdate(expectedVersion == null ? line : line.put("if_match", expectedVersion), Account.class);
+        return submitUpdate(addCondition(createAccountLine(id, field, value), expectedVersion), Account.class);
+    }
+
+    private static ObjectNode createAccountLine(long id, String field, Object value) {
+        return createLine("update_account").put("id", id).putPOJO(field, value);
+    }
+
+    private static ObjectNode addCondition(ObjectNode line, @Nullable Long expectedVersion) {
+        return expectedVersion == null ? line : line.deepCopy().put("if_match", expectedVersion);
+    }
+
+    private UpdateTargets getTargets() {
+        return new UpdateTargets(new SagaledgerClient(dispatcher, false, null));
+    }
+
+    private <T> CompletableFuture<T> submitConditionally(
+            ConditionalUpdate.Target<?> target, ObjectNode line, Class<T> type) {
+        addUpdateKey(line);
+        return ConditionalUpdate.submitUpdate(target, version -> submitWrite(addCondition(line, version), type));
     }
 
     private <T> CompletableFuture<T> submitRead(ObjectNode line, Class<T> type) {
@@ -750,7 +790,12 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitUpdate(ObjectNode line, Class<T> type) {
-        return submitWrite(line.put("key", updateKey == null ? UUID.randomUUID().toString() : updateKey), type);
+        addUpdateKey(line);
+        return submitWrite(line, type);
+    }
+
+    private void addUpdateKey(ObjectNode line) {
+        line.put("key", updateKey == null ? UUID.randomUUID().toString() : updateKey);
     }
 
     private <T> CompletableFuture<T> submitRequest(

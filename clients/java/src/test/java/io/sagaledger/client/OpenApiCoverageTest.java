@@ -74,6 +74,7 @@ class OpenApiCoverageTest {
         addCalls("listWindows", client -> client.listWindows(1, "cursor"));
         addCalls("getWindow", client -> client.getWindow(1, "bank"));
         addCalls("closeWindow", client -> client.closeWindow(1));
+        addCalls("getSettingsVersion", SagaledgerClient::getSettingsVersion);
         addCalls("getUsage", SagaledgerClient::getUsage);
         addCalls("listCurrencies", client -> client.withLocalReads().listCurrencies());
         addCalls("registerCurrency", client -> client.registerCurrency("PTS"));
@@ -142,7 +143,7 @@ class OpenApiCoverageTest {
         addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
         addCalls(
                 "putParticipant",
-                client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
+                client -> client.setParticipantStatus("bank", Participant.Status.SUSPENDED),
                 client -> client.setAccountIdRanges("bank", List.of(new Participant.IdRange(1, 2))),
                 client -> client.putParticipant("bank", "url"),
                 client -> client.putEndpoints("bank", PULL),
@@ -214,12 +215,17 @@ class OpenApiCoverageTest {
         ApiOperation operation = OPERATIONS.get(operationId);
         JsonNode example = createExample(getContentSchema(operation.definition().at("/responses/200")));
         Set<String> sentInputs = new TreeSet<>();
-        try (var node = new MockNode(request -> new MockNode.Response(200, formatResponse(operationId, example)));
+        try (var node = new MockNode(request -> new MockNode.Response(
+                        200,
+                        isVersionRead(operationId, request)
+                                ? "{\"version\":1}"
+                                : formatResponse(operationId, example)));
                 var client = node.createClient()) {
             for (Call call : CALLS.get(operationId)) {
                 JsonNode result = ApiJson.MAPPER.readTree(
                         ApiJson.format(call.apply(client).join()));
                 assertThat(result).isEqualTo(getExpectedResult(operationId, example, result));
+                node.getRequests().removeIf(request -> isVersionRead(operationId, request));
                 sentInputs.addAll(listSentInputs(operation, node.getRequests().remove()));
             }
         }
@@ -264,6 +270,12 @@ class OpenApiCoverageTest {
                     .containsExactly("7", "future", null, List.of());
             assertThat(client.getAccount(7).join().status()).isNull();
         }
+    }
+
+    /** Returns whether {@code request} is the read before a conditional update. */
+    private static boolean isVersionRead(String operationId, MockNode.Request request) {
+        return operationId.matches("(update|put|delete).*")
+                && request.body().path("op").asText().matches("get_account|lookup_alias|get_settings_version");
     }
 
     private static void addCalls(String operationId, Call... calls) {

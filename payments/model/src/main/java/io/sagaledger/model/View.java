@@ -11,6 +11,7 @@ public sealed interface View
                 View.RefundedTransfer,
                 View.Participant,
                 View.Participants,
+                View.SettingsVersion,
                 View.Availability,
                 View.Operators,
                 View.AuditLogPage,
@@ -48,6 +49,8 @@ public sealed interface View
 
     /** All participants, with the ids of their tokens. */
     record Participants(Settings settings) implements View {}
+
+    record SettingsVersion(long version) implements View {}
 
     record Operators(OperatorTokens tokens) implements View {}
 

@@ -12,6 +12,7 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.api.Field;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,7 @@ public final class HttpRouter implements RequestHandler {
                     Route.splitPath(operation.route().getPathPattern()),
                     operation.getAccess(),
                     write,
+                    operation.route().parameterFields().contains(Field.IF_MATCH),
                     new OperationEndpoint(context, operation)::serveRequest));
         }
         // Each line is authorized separately.
@@ -59,6 +61,7 @@ public final class HttpRouter implements RequestHandler {
                 "POST",
                 Route.splitPath("/v1/batch"),
                 Access.AUTHENTICATED,
+                false,
                 false,
                 request -> BatchOpener.openBatch(context, request)));
         EventRouter events = new EventRouter(context, eventFeed);
@@ -152,6 +155,11 @@ public final class HttpRouter implements RequestHandler {
                             request.credential().principal(),
                             route.write(),
                             context.gateway().settings());
+            if (request.exchange().getHead().ifMatch() != null
+                    && !route.conditional()
+                    && !route.method().equals("GET")) {
+                throw ApiException.ofInvalidField("If-Match", "is not supported by this operation");
+            }
             if (route.access() != Access.PUBLIC
                     && !request.exchange()
                             .getMemory()

@@ -7,10 +7,20 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Maps a method and a path pattern to an endpoint, which may throw an {@link ApiException} before it responds. */
-record Route(String method, String[] patternSegments, Access access, boolean write, Consumer<ApiRequest> endpoint) {
+/**
+ * Maps a method and a path pattern to an endpoint, which may throw an {@link ApiException} before it responds.
+ *
+ * @param conditional whether the endpoint evaluates {@code If-Match}
+ */
+record Route(
+        String method,
+        String[] patternSegments,
+        Access access,
+        boolean write,
+        boolean conditional,
+        Consumer<ApiRequest> endpoint) {
     static Route of(String method, String pathPattern, Access access, Consumer<ApiRequest> endpoint) {
-        return new Route(method, splitPath(pathPattern), access, !method.equals("GET"), endpoint);
+        return new Route(method, splitPath(pathPattern), access, !method.equals("GET"), false, endpoint);
     }
 
     /** Splits {@code rawPath} before decoding it, because an encoded slash is data and not a separator (RFC 3986, section 2.4). */

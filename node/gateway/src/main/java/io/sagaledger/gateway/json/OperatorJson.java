@@ -47,6 +47,11 @@ public final class OperatorJson {
             }
             case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
+            case View.SettingsVersion(long version) -> {
+                json.writeStartObject();
+                json.writeNumberField("version", version);
+                json.writeEndObject();
+            }
             case View.Availability availability -> ParticipantJson.writeAvailability(json, availability);
             case View.Operators(OperatorTokens tokens) -> writeOperators(json, tokens);
             case View.AuditLogPage page -> AuditLogJson.writePage(json, page);

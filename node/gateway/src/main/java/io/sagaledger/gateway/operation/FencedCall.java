@@ -8,7 +8,9 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.Principal;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +28,7 @@ record FencedCall(
         long deadlineMillis,
         long waitMillis,
         @Nullable String key,
+        @Nullable Long expectedVersion,
         long expiryNanos,
         ScheduledExecutorService eventLoop)
         implements RouteCall {
@@ -36,13 +39,22 @@ record FencedCall(
     static FencedCall create(
             RouteCall call, Fields fields, Exchange exchange, Backend backend, ScheduledExecutorService eventLoop) {
         String key = fields.hasValue(Field.KEY) ? fields.getKeySpelling() : null;
+        long version =
+                fields.getIntegerOrDefault(Field.IF_MATCH, 0, RequestFields.MAX_INTEGER, UpdateAccount.ANY_VERSION);
         // The clock is read first, so that a pause after the check counts against the deadline.
         long deadlineMillis = backend.getLogTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
         long inputWaitMillis = InputFence.checkInput(exchange);
         long expiryNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS + CLOCK_MARGIN_MILLIS);
         long waitMillis = Math.min(inputWaitMillis, FencedWrite.TIMEOUT_MILLIS);
-        return new FencedCall(call, deadlineMillis, waitMillis, key, expiryNanos, eventLoop);
+        return new FencedCall(
+                call,
+                deadlineMillis,
+                waitMillis,
+                key,
+                version == UpdateAccount.ANY_VERSION ? null : version,
+                expiryNanos,
+                eventLoop);
     }
 
     @Override
@@ -73,9 +85,11 @@ record FencedCall(
         call.sendView(view);
     }
 
+    /** An account's update carries its own condition, which needs no feature level. */
     private Request fenceRequest(Request request) {
         return request instanceof Request.Fenceable write
-                ? new FencedWrite(write, deadlineMillis, key, waitMillis)
+                ? new FencedWrite(
+                        write, deadlineMillis, key, waitMillis, write instanceof UpdateAccount ? null : expectedVersion)
                 : request;
     }
 }

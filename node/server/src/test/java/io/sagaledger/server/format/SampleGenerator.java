@@ -188,6 +188,10 @@ public enum SampleGenerator {
             // Release 0.4.0 has no such component, and the samples keep its bytes.
             return type.equals(Delivery.class) ? Delivery.DEFAULT : Delivery.Change.NONE;
         }
+        if (path.equals(".expectedVersion") && type.equals(Long.class)) {
+            // Release 0.5.0 has no such component, and the samples keep its bytes.
+            return null;
+        }
         if (path.equals(".waitMillis")) {
             // Release 0.3.0 has no such component, and the samples keep its bytes.
             return 0L;

@@ -31,14 +31,14 @@ final class FencedWrites implements KeyScope {
     private final MachineState state;
     private final HistoryAppender history;
     private final UpdateKeys keys;
-    private final BiFunction<Caller, Request, ApplyResult> executor;
+    private final UpdateConditions conditions;
 
     /** {@code executor} authorizes and executes the write inside a {@link FencedWrite}. */
     FencedWrites(MachineState state, HistoryAppender history, BiFunction<Caller, Request, ApplyResult> executor) {
         this.state = state;
         this.history = history;
         this.keys = new UpdateKeys(state);
-        this.executor = executor;
+        this.conditions = new UpdateConditions(state, executor);
     }
 
     ApplyResult applyWrite(Caller caller, FencedWrite fenced) {
@@ -49,9 +49,11 @@ final class FencedWrites implements KeyScope {
             return new ApplyResult.Ready(OVERTAKEN);
         }
         ApplyResult result =
-                fenced.key() == null ? executor.apply(caller, fenced.write()) : applyKeyedWrite(caller, fenced);
+                fenced.key() == null ? conditions.executeWrite(caller, fenced) : applyKeyedWrite(caller, fenced);
         if (isApplied(result)) {
             state.recentUpdates.recordUpdate(caller.principal(), fenced);
+            state.recentUpdates.recordSettingsVersion(
+                    fenced.write(), state.settings.getSettings().version());
         }
         return result;
     }
@@ -76,13 +78,13 @@ final class FencedWrites implements KeyScope {
                 return new ApplyResult.Ready(problem);
             }
             if (!state.context.getRules().storesRestrictionKeys()) {
-                return executor.apply(caller, fenced.write());
+                return conditions.executeWrite(caller, fenced);
             }
             if (!state.capacity.hasRestrictionReserve(principal.participantId())) {
                 return new ApplyResult.Ready(problem);
             }
         }
-        ApplyResult result = executor.apply(caller, fenced.write());
+        ApplyResult result = conditions.executeWrite(caller, fenced);
         if (isApplied(result)) {
             history.appendUpdateKey(keys.hashKey(fenced), keys.createRecord(principal, fenced));
             state.capacity.recordTransfer(principal.participantId(), key.length());
@@ -122,7 +124,7 @@ final class FencedWrites implements KeyScope {
             if (original == null) {
                 return new ApplyResult.Resubmit(false);
             }
-            if (original.requestHash() != UpdateKeys.hashRequest(principal, fenced)) {
+            if (!UpdateKeys.isRetryOf(original, principal, fenced)) {
                 return new ApplyResult.Ready(new Response.Problem(
                         ErrorCode.IDEMPOTENCY_KEY_REUSED,
                         "key=%s was used with a different operation, body or caller".formatted(original.key())));

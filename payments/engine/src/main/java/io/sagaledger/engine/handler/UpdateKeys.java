@@ -6,6 +6,7 @@ import io.sagaledger.engine.history.UpdateKeyRecord;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -47,16 +48,32 @@ final class UpdateKeys {
         return new UpdateKeyRecord(
                 getAccount(fenced),
                 getKey(fenced),
-                hashRequest(principal, fenced),
+                hashRequest(
+                        principal,
+                        state.context.getRules().hasUpdateConditions()
+                                ? removeCondition(fenced.write())
+                                : fenced.write()),
                 state.context.getTimeMillis(),
                 state.settings.getSettings().version());
     }
 
+    /** A client reads the version again for a retry. Keys that were stored before level 6 include it. */
+    static boolean isRetryOf(UpdateKeyRecord original, Principal principal, FencedWrite fenced) {
+        return original.requestHash() == hashRequest(principal, removeCondition(fenced.write()))
+                || original.requestHash() == hashRequest(principal, fenced.write());
+    }
+
+    private static Request.Fenceable removeCondition(Request.Fenceable write) {
+        return write instanceof UpdateAccount update
+                ? new UpdateAccount(update.account(), update.status(), update.limits())
+                : write;
+    }
+
     /** Includes the party, because the same body changes the controls of whoever sends it. */
-    static long hashRequest(Principal principal, FencedWrite fenced) {
+    private static long hashRequest(Principal principal, Request.Fenceable write) {
         ByteWriter writer = new ByteWriter();
         writer.writeVarLong(principal.participantId());
-        fenced.write().withoutGeneratedFields().writeTo(writer);
+        write.withoutGeneratedFields().writeTo(writer);
         return Hashing.komihash5_0().hashBytesToLong(writer.getArray(), 0, writer.size());
     }
 

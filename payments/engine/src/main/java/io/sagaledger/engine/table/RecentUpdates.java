@@ -18,7 +18,9 @@ import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.replica.machine.Principal;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ public final class RecentUpdates {
 
     /** In the order of the last update, so that the expired ones lead. */
     private final SequencedMap<String, Long> deadlineMillisByTarget = new LinkedHashMap<>();
+
+    /** On the control shard, the version of the settings after the last update of each. */
+    private final Map<String, Long> settingsVersionByTarget = new TreeMap<>();
 
     public RecentUpdates(MachineContext context) {
         this.context = context;
@@ -66,6 +71,19 @@ public final class RecentUpdates {
                 target, Math.max(deadlineMillis, deadlineMillisByTarget.getOrDefault(target, 0L)));
     }
 
+    /** Returns the version of the settings after the last update of the setting that {@code write} changes, or 0. */
+    public long getSettingsVersion(Request.Fenceable write) {
+        String target = findTarget(write);
+        return target == null ? 0 : settingsVersionByTarget.getOrDefault(target, 0L);
+    }
+
+    public void recordSettingsVersion(Request.Fenceable write, long version) {
+        String target = write instanceof Request.SettingsWrite ? findTarget(write) : null;
+        if (target != null && context.getRules().hasUpdateConditions()) {
+            settingsVersionByTarget.put(target, version);
+        }
+    }
+
     /** The operator's updates have their own order, or a participant could keep a freeze out with a stream of updates. */
     private static @Nullable String findTarget(Principal principal, Request.Fenceable write) {
         String target = findTarget(write);
@@ -92,16 +110,26 @@ public final class RecentUpdates {
 
     public void writeTo(ByteWriter writer) {
         if (context.getRules().refusesOvertakenUpdates()) {
-            writer.writeList(deadlineMillisByTarget.entrySet(), (entry, output) -> {
-                output.writeString(entry.getKey());
-                output.writeVarLong(entry.getValue());
-            });
+            writeValues(deadlineMillisByTarget, writer);
         }
+        if (context.getRules().hasUpdateConditions()) {
+            writeValues(settingsVersionByTarget, writer);
+        }
+    }
+
+    private static void writeValues(Map<String, Long> valuesByTarget, ByteWriter writer) {
+        writer.writeList(valuesByTarget.entrySet(), (entry, output) -> {
+            output.writeString(entry.getKey());
+            output.writeVarLong(entry.getValue());
+        });
     }
 
     public void restore(ByteReader reader) {
         if (context.getRules().refusesOvertakenUpdates()) {
             deadlineMillisByTarget.putAll(reader.readMap(ByteReader::readVarLong));
+        }
+        if (context.getRules().hasUpdateConditions()) {
+            settingsVersionByTarget.putAll(reader.readMap(ByteReader::readVarLong));
         }
     }
 }

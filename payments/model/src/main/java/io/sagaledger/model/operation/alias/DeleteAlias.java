@@ -31,7 +31,7 @@ public record DeleteAlias(AliasHash alias) implements Request.ForAlias, Request.
             List.of(new ApiRoute(
                     "delete_alias",
                     "POST /v1/aliases/delete",
-                    FieldSet.of(Field.KEY),
+                    FieldSet.of(Field.KEY, Field.IF_MATCH),
                     ParsedAlias.FIELDS,
                     ResultShape.ACCOUNT,
                     DeleteAlias::executeRoute)));

@@ -32,7 +32,7 @@ public record UpdateAlias(AliasHash alias, long account, int participantId)
             List.of(new ApiRoute(
                     "update_alias",
                     "POST /v1/aliases/update",
-                    FieldSet.of(Field.KEY),
+                    FieldSet.of(Field.KEY, Field.IF_MATCH),
                     ParsedAlias.FIELDS.with(Field.ACCOUNT),
                     ResultShape.ACCOUNT,
                     UpdateAlias::executeRoute)));

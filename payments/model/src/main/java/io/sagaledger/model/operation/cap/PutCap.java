@@ -44,7 +44,7 @@ public record PutCap(String name, String currency, @Nullable Long amount)
                     new ApiRoute(
                             "put_cap",
                             "PUT " + PATH,
-                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY),
+                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY, Field.IF_MATCH),
                             FieldSet.of(Field.AMOUNT),
                             ResultShape.STORED_OBJECT,
                             (fields, call) -> executeRoute(
@@ -52,7 +52,7 @@ public record PutCap(String name, String currency, @Nullable Long amount)
                     new ApiRoute(
                             "delete_cap",
                             "DELETE " + PATH,
-                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY),
+                            FieldSet.of(Field.NAME, Field.CURRENCY, Field.KEY, Field.IF_MATCH),
                             FieldSet.EMPTY,
                             ResultShape.STORED_OBJECT,
                             (fields, call) -> executeRoute(fields, call, null))));

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key in the syntax of the header
  * @param waitMillis how long the write may have waited for a stalled gateway before its deadline was set; 0 before level 4
+ * @param expectedVersion the version of the alias, or a version of the settings since which the setting must be unchanged; null before level 6
  */
 public record FencedWrite(
         Request.Fenceable write,
         long deadlineMillis,
         @Nullable String key,
-        long waitMillis) implements Request {
+        long waitMillis,
+        @Nullable Long expectedVersion)
+        implements Request {
     public static final OperationSpec<FencedWrite> SPEC = new OperationSpec<>(
             50,
             FeatureLevel.LEVEL_3,
@@ -49,9 +52,14 @@ public record FencedWrite(
         this(write, deadlineMillis, key, 0);
     }
 
+    public FencedWrite(Request.Fenceable write, long deadlineMillis, @Nullable String key, long waitMillis) {
+        this(write, deadlineMillis, key, waitMillis, null);
+    }
+
     @Override
     public int getMinFeatureLevel() {
-        return write.getMinFeatureLevel();
+        return Math.max(
+                write.getMinFeatureLevel(), expectedVersion == null ? FeatureLevel.LEVEL_1 : FeatureLevel.LEVEL_6);
     }
 
     @Override
@@ -89,6 +97,9 @@ public record FencedWrite(
         }
         writer.writeVarLong(deadlineMillis);
         writer.writeNullable(key, KeyCodec::writeKey);
+        if (expectedVersion != null) {
+            writer.writeVarLong(expectedVersion);
+        }
     }
 
     private static FencedWrite readFields(ByteReader reader) {
@@ -100,7 +111,12 @@ public record FencedWrite(
                 waitMillis = reader.readVarLong();
                 deadlineMillis = reader.readVarLong();
             }
-            return new FencedWrite(write, deadlineMillis, reader.readNullable(KeyCodec::readKey), waitMillis);
+            return new FencedWrite(
+                    write,
+                    deadlineMillis,
+                    reader.readNullable(KeyCodec::readKey),
+                    waitMillis,
+                    reader.hasRemaining() ? reader.readVarLong() : null);
         }
         throw new MalformedDataException("operation=%s cannot be fenced".formatted(request.getSpec()));
     }

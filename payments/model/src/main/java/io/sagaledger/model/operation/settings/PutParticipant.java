@@ -93,7 +93,9 @@ public record PutParticipant(
         return new ApiRoute(
                 operation,
                 method + " /v1/participants/{name}",
-                FieldSet.of(Field.NAME, Field.KEY),
+                method.equals("PATCH")
+                        ? FieldSet.of(Field.NAME, Field.KEY, Field.IF_MATCH)
+                        : FieldSet.of(Field.NAME, Field.KEY),
                 FieldSet.of(
                         Field.APPROVAL_URL,
                         Field.CREDIT_APPROVAL_URL,
