@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,15 +198,17 @@ class RecallApiTest {
                 .contains("create_recall", "transfers/" + paymentId, "transfers/" + id);
     }
 
-    /** The payee's endpoint behaves like the example of version 0.4.0, and the payer's has only the URL of the other role. */
+    /** The payee's endpoint behaves like the example of version 0.4.0 until it is updated, and the payer's has only the URL of the other role. */
     @Test
     void postsNoticesWithoutDisturbingAnEndpointThatPredatesRecalls() throws Exception {
         Bank payer = createBank("recall-new", 58_030);
         Bank payee = createBank("recall-old", 58_031);
         Queue<String> newTypes = new ConcurrentLinkedQueue<>();
         Queue<String> oldTypes = new ConcurrentLinkedQueue<>();
-        operator.setApprovalUrl("recall-new", startEndpoint(newTypes, false)).join();
-        operator.setCreditApprovalUrl("recall-old", startEndpoint(oldTypes, true))
+        var refusesRecalls = new AtomicBoolean(true);
+        operator.setApprovalUrl("recall-new", startEndpoint(newTypes, () -> false))
+                .join();
+        operator.setCreditApprovalUrl("recall-old", startEndpoint(oldTypes, refusesRecalls::get))
                 .join();
 
         for (int round = 0; round < 5; round++) {
@@ -217,24 +221,25 @@ class RecallApiTest {
         await().untilAsserted(() -> assertThat(newTypes)
                 .filteredOn(type -> type.startsWith("recall_compensated"))
                 .hasSizeGreaterThanOrEqualTo(5));
-        await().atMost(Duration.ofSeconds(60)).until(() -> {
-            int lineCount = oldTypes.size();
-            Thread.sleep(3_000);
-            return oldTypes.size() == lineCount;
+        await().untilAsserted(() ->
+                assertThat(oldTypes).contains("recall_requested 400", "recall_compensated 400", "credited 200"));
+        refusesRecalls.set(false);
+        await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
+            for (String type : List.of("recall_requested 200", "recall_compensated 200")) {
+                assertThat(oldTypes).filteredOn(type::equals).hasSizeGreaterThanOrEqualTo(5);
+            }
         });
-        assertThat(oldTypes)
-                .contains("recall_requested 400", "recall_compensated 400", "credited 200")
-                .doesNotContain("approve_credit 400", "credited 400");
+        assertThat(oldTypes).doesNotContain("approve_credit 400", "credited 400");
     }
 
     /** Approves every request, and records each line's type with the status of its post. */
-    private String startEndpoint(Queue<String> types, boolean refusesRecalls) throws IOException {
+    private String startEndpoint(Queue<String> types, BooleanSupplier refusesRecalls) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             List<JsonNode> lines = MAPPER.readerFor(JsonNode.class)
                     .<JsonNode>readValues(exchange.getRequestBody())
                     .readAll();
-            int status = refusesRecalls
+            int status = refusesRecalls.getAsBoolean()
                             && lines.stream()
                                     .anyMatch(line -> line.get("type").asText().startsWith("recall"))
                     ? 400
