@@ -17,7 +17,7 @@ public interface EndpointSender {
         public void flushBatches(long nowNanos) {}
 
         @Override
-        public @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch) {
+        public @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel) {
             return null;
         }
     };
@@ -30,5 +30,5 @@ public interface EndpointSender {
 
     /** Returns what the owner logs instead of sending a new call, because its endpoint is offline, or null. */
     @Nullable
-    MachineRequest findOfflineAnswer(EndpointCall call, long epoch);
+    MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel);
 }

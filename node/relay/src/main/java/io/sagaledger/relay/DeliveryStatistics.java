@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** What one relay has delivered to each participant. The relay's thread writes it, and any thread may read it. */
@@ -22,6 +23,8 @@ public final class DeliveryStatistics {
 
         private final AtomicLongArray values =
                 new AtomicLongArray(FIRST_VERDICT_BUCKET + VERDICT_BOUNDS_MILLIS.size() + 1);
+
+        private final LongAdder offlineDeclineCount = new LongAdder();
 
         void recordPost(boolean isAnswered) {
             addValue(POSTS, 1);
@@ -44,6 +47,11 @@ public final class DeliveryStatistics {
 
         private void addValue(int index, long amount) {
             values.setOpaque(index, values.getPlain(index) + amount);
+        }
+
+        /** Returns the payments that this node's owners have declined instead of asking the participant. */
+        public long getOfflineDeclineCount() {
+            return offlineDeclineCount.sum();
         }
 
         public long getPostCount() {
@@ -84,6 +92,11 @@ public final class DeliveryStatistics {
 
     Counters getCounters(int participantId) {
         return countersByParticipant.computeIfAbsent(participantId, _ -> new Counters());
+    }
+
+    /** Thread-safe. */
+    void recordOfflineDecline(int participantId) {
+        getCounters(participantId).offlineDeclineCount.increment();
     }
 
     public Map<Integer, Counters> getCountersByParticipant() {

@@ -7,6 +7,8 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.ApprovalSender;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.replica.EndpointBatch.Failure;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,6 +40,7 @@ public final class RelayClient implements ApprovalSender {
     private final Supplier<Routes> routes;
     private final BiConsumer<Integer, byte[]> sender;
     private final LineEncoder encoder;
+    private final DeliveryStatistics statistics;
 
     private final Map<Integer, OutgoingFrame> unsentFramesByNode = new LinkedHashMap<>();
     private final Map<Integer, ByteWriter> writersByNode = new HashMap<>();
@@ -58,17 +61,28 @@ public final class RelayClient implements ApprovalSender {
             long processId,
             Supplier<Routes> routes,
             BiConsumer<Integer, byte[]> sender,
-            LineEncoder encoder) {
+            LineEncoder encoder,
+            DeliveryStatistics statistics) {
         this.worker = worker;
         this.routes = routes;
         this.sender = sender;
         this.encoder = encoder;
+        this.statistics = statistics;
         lastFrameId = new SplittableRandom(processId).nextLong();
     }
 
     @Override
     public boolean isOffline(int participantId, ApprovalRole role) {
         return routes.get().isOffline(new EndpointId(participantId, role));
+    }
+
+    @Override
+    public @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel) {
+        MachineRequest answer = ApprovalSender.super.findOfflineAnswer(call, epoch, featureLevel);
+        if (answer != null) {
+            statistics.recordOfflineDecline(call.participantId());
+        }
+        return answer;
     }
 
     @Override

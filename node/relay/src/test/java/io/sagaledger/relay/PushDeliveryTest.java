@@ -3,9 +3,12 @@ package io.sagaledger.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.relay.RelayCluster.Batch;
 import io.sagaledger.relay.RelayCluster.OpenPost;
 import io.sagaledger.replica.EndpointBatch.MergeGroup;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -174,6 +177,21 @@ class PushDeliveryTest {
         }
 
         assertThat(unanswered.events).containsExactly("overdue");
+    }
+
+    @Test
+    void declinesForAnOfflineEndpointWithAWriteOfTheActiveLevelAndCountsIt() {
+        cluster.unreachableSites.addAll(List.of(0, 1, 2, 3, 4));
+        var request = cluster.sendRequest(0, BANK).task;
+        cluster.runFor(8_000);
+        RelayCluster.Node node = cluster.nodes.getFirst();
+
+        assertThat(node.client.findOfflineAnswer(request, 7, FeatureLevel.LEVEL_5))
+                .isEqualTo(new SubmitVerdict(request.id(), request.role(), false, 7, "AB08"));
+        assertThat(node.client.findOfflineAnswer(request, 7, FeatureLevel.LEVEL_6))
+                .isEqualTo(new DeclineOfflinePayee(request.id(), 7));
+        assertThat(node.relay.getStatistics().getCounters(BANK).getOfflineDeclineCount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -123,7 +123,8 @@ final class RelayCluster {
                     this::sendToRelay,
                     (task, epoch, _, writer) -> writer.writeBytes("{\"number\":%d,\"epoch\":%d}\n"
                             .formatted(task.id().sequence(), epoch)
-                            .getBytes(StandardCharsets.US_ASCII)));
+                            .getBytes(StandardCharsets.US_ASCII)),
+                    relay.getStatistics());
         }
 
         /** Starts a process whose clock is behind the previous one's. The frames that wait for the node reach it. */

@@ -25,6 +25,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
@@ -229,6 +230,43 @@ class PayeeApprovalTest {
                                 false)));
         assertThat(owner.machine.listEndpointCalls()).containsExactly(notices.getLast());
         assertThat(cluster.getTransfer(startTransfer("asked")).state()).isEqualTo(TransferState.APPROVING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsAtAnOfflineBankOnlyIfAnEarlierOwnerMayHaveAskedIt(boolean ownerChanges) {
+        setUrls("sender", URL, null);
+        TransferId id = startTransfer("key");
+        cluster.runSaga(new SubmitVerdict(id, true, 1));
+        if (ownerChanges) {
+            cluster.changeOwners();
+        }
+
+        cluster.runSaga(new DeclineOfflinePayee(id, cluster.getEpoch()));
+
+        assertThat(cluster.getTransfer(id))
+                .returns(Reason.PAYEE_DECLINED, Response.Transfer::reason)
+                .returns("AB08", Response.Transfer::reasonCode);
+        assertThat(cluster.getOwner(0).machine.listEndpointCalls())
+                .map(call -> ((ApprovalTask) call).role() + " " + ((ApprovalTask) call).type())
+                .isEqualTo(
+                        ownerChanges
+                                ? List.of("PAYER CANCEL_NOTICE", "PAYEE CANCEL_NOTICE")
+                                : List.of("PAYER CANCEL_NOTICE"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheNoticeOfAVerdictThatPrecedesTheOfflineDecline(boolean approved) {
+        TransferId id = startTransfer("key");
+        cluster.submitRequest(createVerdict(id, approved, 1));
+
+        cluster.submitRequest(new DeclineOfflinePayee(id, 1));
+        cluster.deliverAllMessages();
+
+        assertThat(owner.machine.listEndpointCalls())
+                .map(call -> ((ApprovalTask) call).type())
+                .containsExactly(approved ? ApprovalTask.Type.CREDIT_NOTICE : ApprovalTask.Type.CANCEL_NOTICE);
     }
 
     /** The amounts are percentages of the endpoint's limit. */

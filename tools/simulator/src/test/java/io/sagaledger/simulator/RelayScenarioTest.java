@@ -91,6 +91,8 @@ class RelayScenarioTest {
         waiting.addAll(submitPayments(1));
         scenario.runFor(4 * SECOND);
         assertThat(listTransfers(waiting)).map(Response.Transfer::state).containsOnly(TransferState.COMPLETED);
+        assertThat(listTransfers(declined))
+                .noneMatch(transfer -> endpoint.hasReceivedNotice(transfer.id(), ApprovalRole.PAYEE));
     }
 
     @Test

@@ -23,6 +23,8 @@ public interface CallOwner {
 
     MachineSettings getSettings();
 
+    int getFeatureLevel();
+
     /** Logs a write of the cluster itself, which no client waits for. */
     void addInternalWrite(MachineRequest write);
 }

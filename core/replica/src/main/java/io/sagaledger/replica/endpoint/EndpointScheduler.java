@@ -47,7 +47,7 @@ public final class EndpointScheduler {
     }
 
     public void addNewCall(CallOwner owner, EndpointCall call) {
-        MachineRequest answer = getSender().findOfflineAnswer(call, owner.getEpoch());
+        MachineRequest answer = getSender().findOfflineAnswer(call, owner.getEpoch(), owner.getFeatureLevel());
         if (answer != null) {
             offlineAnswers.add(new OfflineAnswer(owner, answer));
             return;

@@ -74,6 +74,11 @@ final class OwnerCalls implements CallOwner {
     }
 
     @Override
+    public int getFeatureLevel() {
+        return ports.getMachine().getFeatureLevel();
+    }
+
+    @Override
     public void addInternalWrite(MachineRequest write) {
         owner.addInternalWrite(write);
     }

@@ -76,8 +76,13 @@ public final class NodeRelay implements RelayEnvironment {
                 .map(_ -> new ApprovalCodec(NodeIds.getSite(node)))
                 .toList();
         clients = IntStream.range(0, threads.workers.size())
-                .mapToObj(worker ->
-                        new RelayClient(worker, processId, relay::getRoutes, this::sendToRelay, codecs.get(worker)))
+                .mapToObj(worker -> new RelayClient(
+                        worker,
+                        processId,
+                        relay::getRoutes,
+                        this::sendToRelay,
+                        codecs.get(worker),
+                        relay.getStatistics()))
                 .toList();
     }
 

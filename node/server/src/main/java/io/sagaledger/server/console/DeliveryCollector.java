@@ -88,7 +88,7 @@ public final class DeliveryCollector {
                         .setAnswerMillis((long) (1_000 * counters.getAnswerSeconds()))
                         .setVerdictCount(counters.getVerdictCount())
                         .setVerdictMillis((long) (1_000 * counters.getVerdictSeconds()))
-                        .setOfflineCount(counters.getLineCount(LineKind.OFFLINE))
+                        .setOfflineCount(counters.getOfflineDeclineCount())
                         .setCreditedCount(counters.getLineCount(LineKind.CREDITED))
                         .setDeclinedCount(counters.getLineCount(LineKind.DECLINED))
                         .setExpiredCount(counters.getLineCount(LineKind.EXPIRED))

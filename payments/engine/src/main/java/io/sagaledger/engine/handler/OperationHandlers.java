@@ -66,6 +66,7 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRecall;
@@ -173,6 +174,7 @@ public final class OperationHandlers {
         addHandler(VoidHold.SPEC, decisions::voidHold);
         addHandler(ReleaseHolds.SPEC, decisions::releaseHolds);
         addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
+        addHandler(DeclineOfflinePayee.SPEC, decisions::declineOfflinePayee);
         addHandler(RecordNoticeDelivered.SPEC, decisions::removeNotice);
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);

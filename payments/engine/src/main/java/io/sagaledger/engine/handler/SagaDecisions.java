@@ -10,18 +10,21 @@ import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
@@ -254,6 +257,22 @@ final class SagaDecisions {
 
     private static boolean maySubmitVerdict(Principal principal, ApprovalRole role, TransferRecord transfer) {
         return principal.canAccess(transfer.getParticipantId(role)) && transfer.isVisibleTo(principal);
+    }
+
+    /** The payee's participant needs no {@code cancel} for a saga whose funds were held in this epoch, because no other owner can have asked it. */
+    ApplyResult declineOfflinePayee(Caller caller, DeclineOfflinePayee request) {
+        Saga saga = state.sagas.findById(request.id());
+        Stamp hold = saga == null ? null : saga.findStep(Step.Name.HOLD);
+        boolean isUnasked = saga != null
+                && hold != null
+                && saga.isWaitingFor(StepKind.CALL_ENDPOINT)
+                && saga.getCurrentStep().name() == ApprovalRole.PAYEE.getStep()
+                && hold.epoch() == request.epoch();
+        ApplyResult result = applyVerdict(caller, ApproveStep.createOfflineVerdict(request.id(), request.epoch()));
+        if (isUnasked) {
+            state.notices.removeNotice(ApprovalRole.PAYEE, request.id().sequence());
+        }
+        return result;
     }
 
     ApplyResult removeNotice(Caller caller, RecordNoticeDelivered request) {

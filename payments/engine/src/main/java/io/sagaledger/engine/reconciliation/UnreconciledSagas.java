@@ -14,6 +14,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.RetryLeg;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -39,7 +40,7 @@ record UnreconciledSagas(MachineState state, long generation) {
             case CreateTransferGroup group ->
                 OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
                         .anyMatch(isUnreconciled);
-            case SubmitVerdict _, AcceptHold _, RejectHold _, VoidHold _ ->
+            case SubmitVerdict _, DeclineOfflinePayee _, AcceptHold _, RejectHold _, VoidHold _ ->
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update
             when update.status() != null && update.status() != AccountStatus.OPEN ->

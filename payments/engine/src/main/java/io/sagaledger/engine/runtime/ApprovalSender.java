@@ -4,10 +4,11 @@ import io.sagaledger.engine.step.ApproveStep;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.EndpointSender;
 import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,13 @@ public interface ApprovalSender extends EndpointSender {
     }
 
     @Override
-    default @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch) {
+    default @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel) {
         var task = (ApprovalTask) call;
-        return !task.isNotice() && task.role() == ApprovalRole.PAYEE && isOffline(task.participantId(), task.role())
-                ? new SubmitVerdict(task.id(), task.role(), false, epoch, ApproveStep.OFFLINE_PAYEE_REASON_CODE)
-                : null;
+        if (task.isNotice() || task.role() != ApprovalRole.PAYEE || !isOffline(task.participantId(), task.role())) {
+            return null;
+        }
+        return featureLevel >= FeatureLevel.LEVEL_6
+                ? new DeclineOfflinePayee(task.id(), epoch)
+                : ApproveStep.createOfflineVerdict(task.id(), epoch);
     }
 }

@@ -10,7 +10,9 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 
 /** Asks the endpoint of the payer's or the payee's participant, if it has one. An endpoint that was asked is told of a compensation. */
 public final class ApproveStep implements EndpointAction, Compensation {
@@ -48,6 +50,11 @@ public final class ApproveStep implements EndpointAction, Compensation {
         }
         saga.markApprovalRequested(role);
         return StepResult.Progress.WAITING;
+    }
+
+    /** Returns the verdict that the owner of {@code epoch} gives for a payee's participant that is offline. */
+    public static SubmitVerdict createOfflineVerdict(TransferId id, long epoch) {
+        return new SubmitVerdict(id, ApprovalRole.PAYEE, false, epoch, OFFLINE_PAYEE_REASON_CODE);
     }
 
     private static StepResult declineAsOffline(Saga saga) {

@@ -71,6 +71,7 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
 import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRecall;
@@ -179,6 +180,7 @@ public final class Operations {
             GetStatus.SPEC,
             FindRefundPayer.SPEC,
             RecordNoticeDelivered.SPEC,
+            DeclineOfflinePayee.SPEC,
             ListHolds.SPEC,
             GetAccruedFees.SPEC,
             SweepFees.SPEC,

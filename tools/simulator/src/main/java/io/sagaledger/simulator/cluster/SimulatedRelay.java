@@ -54,7 +54,12 @@ final class SimulatedRelay implements RelayEnvironment {
     /** Creates the client of the next worker, which checks the lease of each batch. */
     ApprovalSender addWorker(EventLoop workerLoop) {
         var client = new RelayClient(
-                workers.size(), processId, relay::getRoutes, this::sendToRelay, context.approvalEndpoint()::writeLine);
+                workers.size(),
+                processId,
+                relay::getRoutes,
+                this::sendToRelay,
+                context.approvalEndpoint()::writeLine,
+                relay.getStatistics());
         workers.add(new Worker(client, workerLoop));
         return new ApprovalSender() {
             @Override

@@ -32,7 +32,8 @@ final class ApprovalChecker {
     void checkApprovals() {
         for (Response.Transfer transfer : ledger.getTransfers()) {
             // AccessChecker lets the payee's participant see such a transfer.
-            if (transfer.creditApprovalRequested()) {
+            // A participant that was offline may not have been asked. If it was, checkCall demands the notice.
+            if (transfer.creditApprovalRequested() && !isOfflineDecline(transfer)) {
                 checkNotice(transfer, ApprovalRole.PAYEE);
             }
             for (ApprovalRole role : ApprovalRole.values()) {
@@ -47,16 +48,19 @@ final class ApprovalChecker {
     private void checkVerdict(Response.Transfer transfer, ApprovalRole role, Step step) {
         var verdict = new SubmitVerdict(
                 transfer.id(), role, transfer.reason() != role.getDeclineReason(), step.epoch(), null);
-        boolean wasOffline = role == ApprovalRole.PAYEE
-                && !verdict.approved()
-                && endpoint.hasBeenUnreachable()
-                && ApproveStep.OFFLINE_PAYEE_REASON_CODE.equals(
-                        transfer.attributes().getReasonCode());
+        boolean wasOffline = role == ApprovalRole.PAYEE && isOfflineDecline(transfer);
         Invariant.EPOCH_FENCING.checkCondition(
                 wasOffline || endpoint.hasAnswered(verdict) || writes.containsDecision(transfer, verdict),
                 "%s needs %s, which nobody gave",
                 transfer,
                 verdict);
+    }
+
+    private boolean isOfflineDecline(Response.Transfer transfer) {
+        return transfer.reason() == ApprovalRole.PAYEE.getDeclineReason()
+                && endpoint.hasBeenUnreachable()
+                && ApproveStep.OFFLINE_PAYEE_REASON_CODE.equals(
+                        transfer.attributes().getReasonCode());
     }
 
     private void checkCall(ApprovalTask task) {
