@@ -19,6 +19,10 @@ interface Level5Checks extends Level3Checks {
     @Test
     @Order(4)
     default void confirmsCopiesOfStoredMessagesWithoutPayingAgain() throws Exception {
+        checkCopiesOfStoredMessages();
+    }
+
+    default void checkCopiesOfStoredMessages() throws Exception {
         JsonNode accounts = getApi().fetchJson("/v1/accounts?ids=60,61");
 
         for (String prefix : getKeyPrefixes()) {

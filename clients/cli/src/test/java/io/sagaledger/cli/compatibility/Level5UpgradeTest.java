@@ -21,7 +21,7 @@ class Level5UpgradeTest extends UpgradeChecks implements Level5Checks {
         api.fetchJson(ApiRequest.createWrite(ApiRequest.OPERATOR, "POST", "/v1/cluster/finalize-upgrade", null, ""));
 
         assertThat(api.fetchJson("/v1/status").get("feature_level").asInt()).isEqualTo(FeatureLevel.LATEST);
-        answersEveryRecordedReadAndRetryAtEverySite();
-        confirmsCopiesOfStoredMessagesWithoutPayingAgain();
+        checkRecordedExchanges();
+        checkCopiesOfStoredMessages();
     }
 }

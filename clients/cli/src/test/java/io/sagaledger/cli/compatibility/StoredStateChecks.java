@@ -210,6 +210,10 @@ abstract class StoredStateChecks {
     @Test
     @Order(3)
     void answersEveryRecordedReadAndRetryAtEverySite() throws Exception {
+        checkRecordedExchanges();
+    }
+
+    void checkRecordedExchanges() throws Exception {
         for (ApiClient site : sites) {
             mapConcurrently(expectations.exchanges(), expected -> {
                 ApiResponse response = site.sendUntilDefinite(expected.request());
