@@ -183,6 +183,11 @@ class GoldenBytesTest {
                 new FencedWrite(fenced.write(), fenced.deadlineMillis(), fenced.key(), 800),
                 Request::writeTo,
                 Operations::readRequest);
+        golden.<Request>addValue(
+                "FencedWrite/conditional",
+                new FencedWrite(fenced.write(), fenced.deadlineMillis(), fenced.key(), 0, 7L),
+                Request::writeTo,
+                Operations::readRequest);
         golden.assertUnchanged();
     }
 
