@@ -62,10 +62,25 @@ class ReconciliationGuardTest {
         assertAll(() -> assertThat(blocksTimers).isTrue());
     }
 
+    @Test
+    @ExpectedToFail(value = "F849", withExceptions = MultipleFailuresError.class)
+    void blocksNoTimerThatTheMachineDefersForAnAwaitedPeer() {
+        ReconciliationGuard guard = createGuard(true, true, UNFORCED_TERM + 1, 0);
+
+        boolean blocksTimers = guard.blocksTimers(DEADLINE_MILLIS);
+
+        assertAll(() -> assertThat(blocksTimers).isFalse());
+    }
+
     private static ReconciliationGuard createGuard(boolean defersAborts, long generation, long epochOffset) {
+        return createGuard(defersAborts, false, generation, epochOffset);
+    }
+
+    private static ReconciliationGuard createGuard(
+            boolean defersAborts, boolean isAwaited, long generation, long epochOffset) {
         ChannelReconciler reconciler = Stubs.createStub(ChannelReconciler.class, (method, _) -> switch (method) {
             case "defersAborts" -> defersAborts;
-            case "isAwaited" -> false;
+            case "isAwaited" -> isAwaited;
             case "countGenerationsSince" -> 1L;
             case "findFirstDependentDeadlines" -> new long[] {ChannelReconciler.END_OF_TIME, DEADLINE_MILLIS};
             default -> throw new UnsupportedOperationException(method);

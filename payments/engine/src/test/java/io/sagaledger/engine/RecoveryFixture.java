@@ -1,0 +1,66 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.replica.machine.Principal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster in which {@code sender} owns {@code PAYER} and {@code receiver} owns {@code PAYEE}, and the steps of its repair. */
+final class RecoveryFixture {
+    static final long OPENING_BALANCE = 1_000;
+    static final long AMOUNT = 100;
+
+    final TestCluster cluster;
+    final Principal sender;
+    final Principal receiver;
+
+    RecoveryFixture(TestCluster cluster) {
+        this.cluster = cluster;
+        cluster.setAttestsPayees(true);
+        sender = cluster.createParticipant("sender", null);
+        receiver = cluster.createParticipant("receiver", null);
+        cluster.createAccount(PAYER, "sender", OPENING_BALANCE);
+        cluster.createAccount(PAYEE, "receiver", 0);
+    }
+
+    RecoveryFixture() {
+        this(new TestCluster(1, KeyHasher.createSeeded(1)));
+    }
+
+    /** Runs {@code writes}, makes {@code shard} lose them, and reconciles it. */
+    void loseWrites(int shard, Runnable writes) {
+        Runnable rollback = cluster.prepareRollback(shard);
+        writes.run();
+        cluster.deliverAllMessages();
+        rollback.run();
+        WindowTest.reconcileWithAll(cluster, shard);
+    }
+
+    List<Losses.Transfer> listLosses() {
+        return ((Response.Audit) cluster.queryCut(new GetAudit(true))).losses().transfers();
+    }
+
+    /** Books the only loss to {@code account}, or to its payer if that is 0. */
+    Response.Transfer bookLoss(long account) {
+        assertThat(listLosses()).hasSize(1);
+        String id = listLosses().getFirst().id().toApiString();
+        Map<Field, Object> fields = account == 0 ? Map.of(Field.ID, id) : Map.of(Field.ID, id, Field.ACCOUNT, account);
+        return (Response.Transfer)
+                new TestRouteCall(cluster, Principal.OPERATOR, BeginLossBooking.SPEC, fields).awaitResult();
+    }
+
+    void advanceLogs(Duration duration) {
+        cluster.advanceTime(duration.toMillis());
+        cluster.expireSagas();
+    }
+}
