@@ -39,6 +39,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -311,6 +312,65 @@ class TransferGroupTest {
                 expectedReason,
                 0);
         assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,PAYEE_DECLINED,0", "true,,10"})
+    void abortsAnUndecidedGroupWhoseLegHasSkippedANewCreditApproval(
+            boolean changesOtherParticipant, Reason expectedReason, long expectedBalance) {
+        fixture = new GroupFixture();
+        cluster = fixture.cluster;
+        cluster.createParticipant("slow", "http://slow.example/approve");
+        cluster.createAccount(900, "slow", 100);
+        cluster.createAccount(901, null, 0);
+        var firstLeg = (Response.Transfer)
+                cluster.submitRequest(fixture.createRequest("key", PAYERS[0], PAYEES[1], 10, 900, 901, 10));
+        cluster.deliverAllMessages();
+        var open = (Response.GroupStatus) cluster.submitRequest(
+                new GetTransferGroup(firstLeg.attributes().group().groupId(), false, true));
+
+        cluster.changeSettings(createCreditApproval(changesOtherParticipant ? "bank" : "shop"));
+        cluster.awaitResponse(
+                Principal.OPERATOR, new SubmitVerdict(open.legIds().getLast(), true, cluster.getEpoch()));
+
+        assertThat(((Response.GroupStatus) cluster.submitRequest(new GetTransferGroup(open.id(), false, true)))
+                        .reason())
+                .isEqualTo(expectedReason);
+        cluster.assertBalances(PAYEES[1], expectedBalance, 0);
+    }
+
+    /** Each seed delivers the messages of a group and of the change in another order. Nobody answers a request for approval. */
+    @Test
+    void creditsNothingAfterANewCreditApprovalIsAcknowledged() {
+        Set<List<Long>> outcomes = new HashSet<>();
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            fixture = new GroupFixture();
+            cluster = fixture.cluster;
+            fixture.startGroup("key", THREE_SHARDS);
+            random.ints(random.nextInt(60), 0, 3).forEach(cluster::deliverMessage);
+
+            CompletableFuture<Response> change = cluster.startRequest(Principal.OPERATOR, createCreditApproval("shop"));
+            for (int turn = 0; !change.isDone(); turn++) {
+                assertThat(turn).as("seed=%d", seed).isLessThan(10_000);
+                cluster.deliverMessage(
+                        random.nextInt(TestCluster.SHARDING.getGroupCount()),
+                        random.nextInt(TestCluster.SHARDING.getGroupCount()));
+            }
+            List<Long> acknowledgedBalances = fixture.listBalances(PAYEES);
+            cluster.deliverAllMessages();
+
+            assertThat(fixture.listBalances(PAYEES)).as("seed=%d", seed).isEqualTo(acknowledgedBalances);
+            outcomes.add(acknowledgedBalances);
+            cluster.advanceTime(TestCluster.TIMEOUT_MILLIS);
+            cluster.expireSagas();
+        }
+        assertThat(outcomes).hasSize(2);
+    }
+
+    private static PutParticipant createCreditApproval(String name) {
+        return new PutParticipant(
+                name, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.of("http://credits.example/approve"));
     }
 
     /** Each seed delivers the messages of a group and of a suspension in another order. */

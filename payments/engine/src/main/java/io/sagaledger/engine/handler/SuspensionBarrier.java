@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.group.Branch;
 import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.ApprovalRole;
@@ -10,14 +11,16 @@ import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import java.util.NavigableSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Aborts the undecided groups that would pay from or to a suspended participant. A coordinator can commit until the abort request reaches
- * it, so the shard confirms the suspension only once those groups have ended. A suspension or a new credit approval also waits until the
+ * Aborts the undecided groups that would pay from or to a suspended participant, or credit one without its new approval. A coordinator can commit until the abort request reaches
+ * it, so the shard confirms the change only once those groups have ended. A suspension or a new credit approval also waits until the
  * credits that this shard sent under the earlier settings are applied. The hooks for settings run before the change is applied.
  */
 public record SuspensionBarrier(MachineState state) {
@@ -34,15 +37,24 @@ public record SuspensionBarrier(MachineState state) {
         if (put.controls().status() == ParticipantStatus.SUSPENDED) {
             awaitGroups(id -> id == participant.id());
         }
-        if (restrictsCredits(put.applyTo(settings).getParticipant(put.name()))) {
+        Settings.Participant next = put.applyTo(settings).getParticipant(put.name());
+        if (addsCreditApproval(next)) {
+            awaitUnapprovedLegs(id -> id == participant.id());
+        }
+        if (restrictsCredits(next)) {
             state.barriers.startFlush();
         }
     }
 
     private boolean restrictsCredits(Settings.Participant next) {
         return (next.controls().status() == ParticipantStatus.SUSPENDED && !state.settings.isSuspended(next.id()))
-                || (next.approvesRole(ApprovalRole.PAYEE)
-                        && !state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, next.id()));
+                || addsCreditApproval(next);
+    }
+
+    private boolean addsCreditApproval(Settings.@Nullable Participant next) {
+        return next != null
+                && next.approvesRole(ApprovalRole.PAYEE)
+                && !state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, next.id());
     }
 
     public void onSettingsSnapshot(Settings snapshot) {
@@ -50,6 +62,7 @@ public record SuspensionBarrier(MachineState state) {
             Settings.Participant participant = snapshot.participantsById().get(id);
             return participant != null && participant.controls().status() == ParticipantStatus.SUSPENDED;
         });
+        awaitUnapprovedLegs(id -> addsCreditApproval(snapshot.participantsById().get(id)));
         if (snapshot.participants().values().stream().anyMatch(this::restrictsCredits)) {
             state.barriers.startFlush();
         }
@@ -62,6 +75,27 @@ public record SuspensionBarrier(MachineState state) {
         for (Branch branch : state.groups.listBranches()) {
             if (tryAbortGroup(branch, id -> isSuspended.test(id) && !state.settings.isSuspended(id))) {
                 state.suspendedGroupNumbers.add(state.groups.getGroupNumber(branch.getGroupId()));
+            }
+        }
+    }
+
+    /** Only the shard of a leg's payer knows whether it has passed {@code payee_approve}. One that has not will follow the new settings. */
+    private void awaitUnapprovedLegs(IntPredicate needsApproval) {
+        if (!state.context.getRules().endsGroupsOnCreditApproval()) {
+            return;
+        }
+        for (Branch branch : state.groups.listBranches()) {
+            for (GroupMessage.LegStatus status : branch.listStatuses()) {
+                Saga leg = state.sagas.findById(status.id());
+                if (leg != null
+                        && leg.getState() != TransferState.APPROVING
+                        && !leg.isApprovalRequested(ApprovalRole.PAYEE)
+                        && needsApproval.test(leg.getPayeeParticipantId())) {
+                    state.groupOutbox.sendToCoordinator(
+                            new GroupMessage.AbortRequest(branch.getGroupId(), status.index(), Reason.PAYEE_DECLINED));
+                    state.suspendedGroupNumbers.add(state.groups.getGroupNumber(branch.getGroupId()));
+                    break;
+                }
             }
         }
     }

@@ -48,14 +48,10 @@ record CreditChecker(
                         || participants.listStatuses(payee, startTime, endTime).contains(ParticipantStatus.ACTIVE),
                 transfer,
                 "its payee's participant was suspended");
-        // A leg passes payee_approve before its group commits, which can be long before its credit.
         requirePermission(
                 (transfer.kind() != TransferKind.TRANSFER && transfer.kind() != TransferKind.REFUND)
                         || Observations.hasStep(transfer, Step.Name.PAYEE_APPROVE)
-                        || participants.mayOmitCreditApproval(
-                                payee,
-                                GroupChecker.isLeg(transfer) ? writes.getStartTime(transfer) : startTime,
-                                endTime),
+                        || participants.mayOmitCreditApproval(payee, startTime, endTime),
                 transfer,
                 "it needed the approval of its payee's participant");
     }

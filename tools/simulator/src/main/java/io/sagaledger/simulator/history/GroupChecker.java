@@ -84,6 +84,7 @@ record GroupChecker(FinalLedger ledger, WriteIndex writes, ParticipantChecker pa
         return status.reason() == Reason.EXPIRED
                 || status.reason() == Reason.PAYER_SUSPENDED
                 || status.reason() == Reason.PAYEE_SUSPENDED
+                || (status.reason() == Reason.PAYEE_DECLINED && participants.mayHaveAddedCreditApproval(leg))
                 || status.reason() == Reason.PAYER_FROZEN
                 || status.reason() == Reason.PAYER_CLOSED
                 || status.reason() == Reason.CAPACITY_EXCEEDED;

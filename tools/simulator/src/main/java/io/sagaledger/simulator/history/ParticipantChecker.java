@@ -2,7 +2,6 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ParticipantStatus;
-import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -90,11 +89,20 @@ record ParticipantChecker(ChangeLog changes, Observations observations, WriteInd
 
     /** Returns whether the credit approval URL of the payee's participant may have been removed after {@code transfer} started. */
     boolean mayHaveRemovedCreditApproval(Response.Transfer transfer) {
+        return mayHaveChangedCreditApproval(transfer, false);
+    }
+
+    boolean mayHaveAddedCreditApproval(Response.Transfer transfer) {
+        return mayHaveChangedCreditApproval(transfer, true);
+    }
+
+    private boolean mayHaveChangedCreditApproval(Response.Transfer transfer, boolean hasUrl) {
         return !changes.listChanges(
                         change -> change.getRequest() instanceof PutParticipant put
                                 && put.name()
                                         .equals(getAccount(transfer.payee()).participant())
-                                && put.creditApprovalUrl().equals(new Patch<>(true, null))
+                                && put.creditApprovalUrl().present()
+                                && (put.creditApprovalUrl().value() != null) == hasUrl
                                 && change.getEffectDeadline() > writes.getStartTime(transfer),
                         Observations.NEVER)
                 .isEmpty();
