@@ -10,6 +10,7 @@ import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.LocalCluster;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,9 +69,10 @@ class CapApiTest {
                 .filteredOn(transfer -> "net_debit_cap_exceeded".equals(transfer.reason()))
                 .hasSize(200);
         assertThat(client.getCap("cap-payer", CURRENCY).join())
-                .isEqualTo(new Cap.Usage("cap-payer", CURRENCY, 1_000L, 1_000, 0L, 0, 0));
+                .isEqualTo(
+                        new Cap.Usage("cap-payer", CURRENCY, 1_000L, BigInteger.valueOf(1_000), BigInteger.ZERO, 0, 0));
         assertThat(client.listCaps("cap-payee").join())
-                .containsExactly(new Cap.Usage("cap-payee", CURRENCY, null, -1_000, null, 0, 0));
+                .containsExactly(new Cap.Usage("cap-payee", CURRENCY, null, BigInteger.valueOf(-1_000), null, 0, 0));
 
         client.bookSettlement("cap-payer", "pay-in", CURRENCY, null, 70).join();
         assertThat(client.createTransfer(new NewTransfer("after-pay-in", 47_000, 47_100, 70))

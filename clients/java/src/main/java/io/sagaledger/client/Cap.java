@@ -1,6 +1,7 @@
 package io.sagaledger.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A participant's net debit cap in one currency, in minor units. {@code amount} is null after a removal. */
@@ -21,8 +22,8 @@ public record Cap(
             String participant,
             String currency,
             @JsonInclude @Nullable Long amount,
-            long exposure,
-            @JsonInclude @Nullable Long headroom,
+            BigInteger exposure,
+            @JsonInclude @Nullable BigInteger headroom,
             long reserved,
             long settled) {}
 }

@@ -2,7 +2,6 @@ package io.sagaledger.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.ExposureTable;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
@@ -94,7 +93,7 @@ final class CapFixture {
     long readExposure() {
         return ((Response.Exposures) cluster.queryCut(new GetExposures("bank")))
                 .listExposures().stream()
-                        .mapToLong(ExposureTable.Exposure::getAmount)
+                        .mapToLong(exposure -> exposure.getAmount().longValueExact())
                         .sum();
     }
 

@@ -121,8 +121,10 @@ class GroupCutTest {
                 .isEqualTo(shopTotal == 0 ? List.of() : List.of(shopTotal));
         List<ExposureTable.Exposure> exposures =
                 ((Response.Exposures) cluster.queryCut(new GetExposures(null))).listExposures();
-        assertThat(sumTerm(exposures, "shop", ExposureTable.Exposure::netSent)).isEqualTo(-shopTotal);
-        assertThat(sumTerm(exposures, "bank", ExposureTable.Exposure::netSent)).isEqualTo(shopTotal);
+        assertThat(sumTerm(exposures, "shop", exposure -> exposure.netSent().longValueExact()))
+                .isEqualTo(-shopTotal);
+        assertThat(sumTerm(exposures, "bank", exposure -> exposure.netSent().longValueExact()))
+                .isEqualTo(shopTotal);
         assertThat(sumTerm(exposures, "bank", ExposureTable.Exposure::reserved)).isBetween(0L, held);
         assertThat(((Response.Audit) cluster.queryCut(new GetAudit(false)))
                         .currencies()

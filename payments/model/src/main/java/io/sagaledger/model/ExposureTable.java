@@ -2,13 +2,18 @@ package io.sagaledger.model;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sums the terms of exposures by cap id. A shard's terms may wrap around, because only their sum over all shards must fit a long. */
+/**
+ * Sums the terms of exposures by cap id. Only {@link Term#NET_SENT} can exceed a long. Its row then has the lowest 64 bits, and the row of the
+ * complemented cap id has the multiples of {@link #HIGH_UNIT}. That id names no participant, so a node of release 0.5.0 ignores the row.
+ */
 public final class ExposureTable {
     public enum Term {
         RESERVED,
@@ -22,19 +27,27 @@ public final class ExposureTable {
     /** The cap id precedes the terms. */
     private static final int COLUMN_COUNT = 1 + Term.values().length;
 
+    /** The remainders of 2^15 shards sum to less than 2^63. */
+    private static final BigInteger HIGH_UNIT = BigInteger.ONE.shiftLeft(48);
+
     private final LongIntHashMap offsetsByCapId = new LongIntHashMap();
     private final LongArrayList rows = new LongArrayList();
 
     /** One participant's exposure in one currency; {@code capAmount} is null without a cap. */
     public record Exposure(
-            String participant, String currency, @Nullable Long capAmount, long reserved, long netSent, long settled) {
-        public long getAmount() {
-            return reserved + netSent - settled;
+            String participant,
+            String currency,
+            @Nullable Long capAmount,
+            long reserved,
+            BigInteger netSent,
+            long settled) {
+        public BigInteger getAmount() {
+            return netSent.add(BigInteger.valueOf(reserved - settled));
         }
 
         /** Returns what the participant can still pay, which is negative above the cap, or null without a cap. */
-        public @Nullable Long getHeadroom() {
-            return capAmount == null ? null : capAmount - getAmount();
+        public @Nullable BigInteger getHeadroom() {
+            return capAmount == null ? null : BigInteger.valueOf(capAmount).subtract(getAmount());
         }
     }
 
@@ -43,6 +56,15 @@ public final class ExposureTable {
         if (amount != 0 || term == Term.SETTLED) {
             int offset = findOrInsert(capId);
             rows.buffer[offset + 1 + term.ordinal()] += amount;
+        }
+    }
+
+    public void addNetSentAmount(long capId, BigInteger amount) {
+        addTerm(capId, Term.NET_SENT, amount.longValue());
+        long highUnitCount = amount.divide(HIGH_UNIT).longValueExact();
+        if (highUnitCount != 0) {
+            findOrInsert(capId);
+            addTerm(~capId, Term.NET_SENT, highUnitCount);
         }
     }
 
@@ -68,6 +90,10 @@ public final class ExposureTable {
     /** Decodes the rows that have a name, in the order of participant and currency. */
     static List<Exposure> listExposures(ParticipantRows source) {
         long[] values = source.values();
+        var highUnitCountsByCapId = new LongLongHashMap();
+        for (int offset = 0; offset < values.length && values[offset] < 0; offset += COLUMN_COUNT) {
+            highUnitCountsByCapId.put(~values[offset], values[offset + 1 + Term.NET_SENT.ordinal()]);
+        }
         List<Exposure> exposures = new ArrayList<>();
         for (int offset = 0; offset < values.length; offset += COLUMN_COUNT) {
             String name = source.namesById().get(NetDebitCap.getParticipantId(values[offset]));
@@ -78,12 +104,19 @@ public final class ExposureTable {
                         NetDebitCap.getCurrency(values[offset]),
                         capTerm == 0 ? null : capTerm - 1,
                         values[offset + 1 + Term.RESERVED.ordinal()],
-                        values[offset + 1 + Term.NET_SENT.ordinal()],
+                        combineParts(
+                                highUnitCountsByCapId.get(values[offset]),
+                                values[offset + 1 + Term.NET_SENT.ordinal()]),
                         values[offset + 1 + Term.SETTLED.ordinal()]));
             }
         }
         exposures.sort(Comparator.comparing(Exposure::participant).thenComparing(Exposure::currency));
         return exposures;
+    }
+
+    private static BigInteger combineParts(long highUnitCount, long lowBits) {
+        BigInteger approximation = HIGH_UNIT.multiply(BigInteger.valueOf(highUnitCount));
+        return approximation.add(BigInteger.valueOf(lowBits - approximation.longValue()));
     }
 
     private int findOrInsert(long capId) {

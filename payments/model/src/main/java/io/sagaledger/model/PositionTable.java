@@ -3,7 +3,6 @@ package io.sagaledger.model;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
-import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,21 +101,19 @@ public final class PositionTable {
         }
     }
 
-    /** Returns the total sent less the total received, modulo 2^64. */
-    public long getNetSentAmount(long capId) {
+    /** Returns the total sent less the total received. */
+    public BigInteger getNetSentAmount(long capId) {
         int offset = offsetsByKey.getOrDefault(capId, -1);
-        return offset < 0 ? 0 : getLowBits(offset + SENT) - getLowBits(offset + RECEIVED);
+        return offset < 0
+                ? BigInteger.ZERO
+                : getTotal(rows.buffer, offset + SENT).subtract(getTotal(rows.buffer, offset + RECEIVED));
     }
 
-    /** Passes each cap id and its {@link #getNetSentAmount} to {@code action}. */
-    public void forEachNetSentAmount(LongLongProcedure action) {
+    /** Passes each {@link #getNetSentAmount} and its cap id to {@code action}. */
+    public void forEachNetSentAmount(ObjLongConsumer<BigInteger> action) {
         for (int offset = 0; offset < rows.size(); offset += columnCount) {
-            action.apply(rows.get(offset + KEY), getNetSentAmount(rows.get(offset + KEY)));
+            action.accept(getNetSentAmount(rows.get(offset + KEY)), rows.get(offset + KEY));
         }
-    }
-
-    private long getLowBits(int index) {
-        return (rows.get(index + 1) << LOW_BITS) + rows.get(index);
     }
 
     public long[] copyRows() {

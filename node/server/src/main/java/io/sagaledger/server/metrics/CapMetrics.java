@@ -57,7 +57,7 @@ public final class CapMetrics {
                         : List.of());
     }
 
-    private Map<Labels, Number> collectValues(Function<ExposureTable.Exposure, @Nullable Long> getter) {
+    private Map<Labels, Number> collectValues(Function<ExposureTable.Exposure, @Nullable Number> getter) {
         return cappedExposures.stream()
                 .collect(Collectors.toMap(
                         exposure -> Labels.of("participant", exposure.participant(), "currency", exposure.currency()),

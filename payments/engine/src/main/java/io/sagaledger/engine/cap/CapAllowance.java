@@ -1,7 +1,10 @@
 package io.sagaledger.engine.cap;
 
+import static io.sagaledger.engine.message.CapMessage.NO_ROUND;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.TransferId;
@@ -15,7 +18,6 @@ final class CapAllowance {
     private static final int MAX_CLAIMS_PER_EXCHANGE = 4_096;
 
     private static final long NO_VERSION = 0;
-    private static final long NO_ROUND = 0;
 
     final long capId;
     final int poolShard;
@@ -105,6 +107,9 @@ final class CapAllowance {
         round = NO_ROUND;
         confirmedRound = NO_ROUND;
         awaitsGrant = false;
+        if (claims != null) {
+            claims.clearArrivals();
+        }
     }
 
     void applyRecount(long capVersion) {
@@ -120,13 +125,17 @@ final class CapAllowance {
     }
 
     /** {@code sagas} is null if no saga may continue now. The decided claims are then made again. */
-    void applyGrant(CapMessage.Grant grant, @Nullable WaitingSagas sagas) {
+    void applyGrant(CapMessage.Grant grant, @Nullable WaitingSagas sagas, LevelRules rules) {
         amount += grant.amount();
         awaitsGrant = false;
         refillDenied = !grant.refilled();
         ClaimQueue queue = claims;
         if (queue == null) {
             return;
+        }
+        // The channel has every new round of the pool before its later grants.
+        if (round != NO_ROUND && rules.declinesAfterNewRound()) {
+            queue.recordArrivals(round);
         }
         if (sagas == null || !isCurrent()) {
             repeatsClaims = true;
@@ -170,12 +179,25 @@ final class CapAllowance {
             long retainedAmount = Math.clamp(amount, 0, Math.max(0, target));
             outbox.sendMessage(
                     poolShard,
-                    new CapMessage.Exchange(
-                            capId, round, amount - retainedAmount, Math.max(0, target - retainedAmount), sentClaims));
+                    addArrivalRounds(new CapMessage.Exchange(
+                            capId, round, amount - retainedAmount, Math.max(0, target - retainedAmount), sentClaims)));
             amount = retainedAmount;
             confirmedRound = round;
             awaitsGrant = true;
         }
+    }
+
+    private CapMessage addArrivalRounds(CapMessage.Exchange exchange) {
+        ClaimQueue queue = claims;
+        if (queue == null) {
+            return exchange;
+        }
+        List<Long> arrivalRounds = exchange.claims().stream()
+                .map(claim -> queue.getArrivalRound(claim.sequence()))
+                .toList();
+        return arrivalRounds.stream().allMatch(arrivalRound -> arrivalRound == NO_ROUND)
+                ? exchange
+                : new CapMessage.RepeatedExchange(exchange, arrivalRounds);
     }
 
     private List<CapMessage.Claim> selectClaimsToSend(ClaimQueue queue, WaitingSagas sagas) {
@@ -200,7 +222,7 @@ final class CapAllowance {
         sagas.resumeSaga(claim.id(), outcome);
     }
 
-    void writeTo(ByteWriter writer) {
+    void writeTo(ByteWriter writer, LevelRules rules) {
         writer.writeVarLong(capId);
         writer.writeVarLong(poolShard);
         writer.writeSignedVarLong(amount);
@@ -212,10 +234,10 @@ final class CapAllowance {
         writer.writeBoolean(awaitsGrant);
         writer.writeBoolean(refillDenied);
         writer.writeBoolean(repeatsClaims);
-        writer.writeNullable(claims, ClaimQueue::writeTo);
+        writer.writeNullable(claims, (queue, output) -> queue.writeTo(output, rules));
     }
 
-    static CapAllowance readFrom(ByteReader reader) {
+    static CapAllowance readFrom(ByteReader reader, LevelRules rules) {
         var allowance = new CapAllowance(reader.readVarLong(), reader.readVarInt());
         allowance.amount = reader.readSignedVarLong();
         allowance.settingsVersion = reader.readVarLong();
@@ -226,7 +248,7 @@ final class CapAllowance {
         allowance.awaitsGrant = reader.readBoolean();
         allowance.refillDenied = reader.readBoolean();
         allowance.repeatsClaims = reader.readBoolean();
-        allowance.claims = reader.readNullable(ClaimQueue::readFrom);
+        allowance.claims = reader.readNullable(source -> ClaimQueue.readFrom(source, rules));
         return allowance;
     }
 }

@@ -5,9 +5,11 @@ import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.TransferId;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.function.BooleanSupplier;
  * they do in the positions, so a shard's net debit depends on no message.
  */
 public final class CapAllowances {
+    private final MachineContext context;
     private final CapOutbox outbox;
 
     /** Whether this shard awaits peers after a forced recovery. It may then have lost the use of an allowance, or the credit of a waiting saga. */
@@ -30,7 +33,8 @@ public final class CapAllowances {
 
     private final ArrayDeque<CapAllowance> scheduledAllowances = new ArrayDeque<>();
 
-    CapAllowances(CapOutbox outbox, BooleanSupplier isRecovering) {
+    CapAllowances(MachineContext context, CapOutbox outbox, BooleanSupplier isRecovering) {
+        this.context = context;
         this.outbox = outbox;
         this.isRecovering = isRecovering;
     }
@@ -108,14 +112,16 @@ public final class CapAllowances {
     }
 
     /** {@code netSentAmount} is this shard's part of the position. */
-    public void applyRecount(int poolShard, CapMessage.Recount recount, long netSentAmount) {
+    public void applyRecount(int poolShard, CapMessage.Recount recount, BigInteger netSentAmount) {
         CapAllowance allowance = getOrCreateAllowance(recount.capId(), poolShard);
         allowance.applyRecount(recount.capVersion());
         scheduleAllowance(allowance);
+        BigInteger netDebit = netSentAmount.add(BigInteger.valueOf(getReservedAmount(recount.capId())));
         outbox.sendMessage(
                 poolShard,
-                new CapMessage.RecountReply(
-                        recount.capId(), recount.number(), netSentAmount + getReservedAmount(recount.capId())));
+                netDebit.bitLength() >= Long.SIZE && context.getRules().countsCapsExactly()
+                        ? CapMessage.WideRecountReply.of(recount.capId(), recount.number(), netDebit)
+                        : new CapMessage.RecountReply(recount.capId(), recount.number(), netDebit.longValue()));
     }
 
     public void applyTarget(CapMessage.Target target) {
@@ -129,7 +135,7 @@ public final class CapAllowances {
     public void applyGrant(CapMessage.Grant grant, WaitingSagas sagas) {
         CapAllowance allowance = allowancesByCapId.get(grant.capId());
         if (allowance != null) {
-            allowance.applyGrant(grant, isRecovering.getAsBoolean() ? null : sagas);
+            allowance.applyGrant(grant, isRecovering.getAsBoolean() ? null : sagas, context.getRules());
             scheduleAllowance(allowance);
         }
     }
@@ -189,12 +195,13 @@ public final class CapAllowances {
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeList(listAllowances(), CapAllowance::writeTo);
+        writer.writeList(listAllowances(), (allowance, target) -> allowance.writeTo(target, context.getRules()));
         writer.writeList(scheduledAllowances, (allowance, target) -> target.writeVarLong(allowance.capId));
     }
 
     void restore(ByteReader reader) {
-        reader.readList(CapAllowance::readFrom).forEach(allowance -> allowancesByCapId.put(allowance.capId, allowance));
+        reader.readList(source -> CapAllowance.readFrom(source, context.getRules()))
+                .forEach(allowance -> allowancesByCapId.put(allowance.capId, allowance));
         for (long capId : reader.readList(ByteReader::readVarLong)) {
             if (!allowancesByCapId.containsKey(capId)) {
                 throw new MalformedDataException("capId=%d is scheduled but has no allowance".formatted(capId));

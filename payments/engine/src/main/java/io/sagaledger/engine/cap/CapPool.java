@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.model.NetDebitCap;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,10 +13,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * The undistributed part of one cap. It keeps each shard's allowance near a common target, and lowers that to 0 before it declines anything.
- *
- * <p>Invariant: {@code availableAmount} and {@code maxNetDebits} sum to the cap plus the settlements, and no shard reserves beyond its
- * element of {@code maxNetDebits}.
+ * The undistributed part of one cap. It keeps each shard's allowance near a common target. It declines a debit only after every shard has
+ * confirmed a round with the target 0 that began after the debit had arrived, so no earlier receipt or release is still on its way.
  */
 final class CapPool {
     /** A new target leaves two thirds of the headroom in the pool. */
@@ -36,14 +35,12 @@ final class CapPool {
     private final MachineContext context;
     private final CapOutbox outbox;
     private final BooleanSupplier isRecovering;
+    private final RoundLimiter rounds;
     private final long capId;
+    private final PoolAmounts amounts;
+    private final int shardCount;
+    private final UndecidedPayouts payouts = new UndecidedPayouts();
     private NetDebitCap cap = new NetDebitCap(0, 0);
-
-    /** Negative while the exposure exceeds the cap. */
-    private long availableAmount;
-
-    /** By shard, the net debit of its last recount plus all grants less all returns. */
-    private long[] maxNetDebits;
 
     /** By shard, the number of the recount that it has yet to answer. */
     private long[] recountNumbers;
@@ -58,6 +55,12 @@ final class CapPool {
     private final BitSet unconfirmedShards = new BitSet();
     private long nextRoundMillis;
 
+    /** The latest round that every shard has confirmed by returning its whole allowance, or 0 if the target has been positive since. */
+    private long returnedRound;
+
+    /** The latest round in which an undecided debit has arrived. Its decline needs a later one. */
+    private long lastArrivalRound;
+
     /** The shards that repeat their undecided claims after the next target, and the smallest of those claims. */
     private final BitSet waitingShards = new BitSet();
 
@@ -67,25 +70,26 @@ final class CapPool {
     private long medianAmount;
 
     /** {@code isRecovering} tells whether this shard can have lost a grant without having reconciled with its receiver. */
-    CapPool(MachineContext context, CapOutbox outbox, BooleanSupplier isRecovering, long capId, long settledAmount) {
+    CapPool(MachineContext context, CapOutbox outbox, BooleanSupplier isRecovering, RoundLimiter rounds, long capId) {
         this.context = context;
         this.outbox = outbox;
         this.isRecovering = isRecovering;
         this.capId = capId;
-        availableAmount = settledAmount;
-        maxNetDebits = new long[context.getSharding().shardCount()];
-        recountNumbers = new long[maxNetDebits.length];
+        this.rounds = rounds;
+        amounts = new PoolAmounts(context);
+        shardCount = context.getSharding().shardCount();
+        recountNumbers = new long[shardCount];
     }
 
     NetDebitCap getCap() {
         return cap;
     }
 
-    void changeCap(NetDebitCap newCap, long recountNumber) {
-        availableAmount += newCap.amount() - cap.amount();
+    void changeCap(NetDebitCap newCap, long settledAmount, long recountNumber) {
+        amounts.setTotal(newCap.amount() + settledAmount);
         cap = newCap;
         target = 0;
-        for (int shard = 0; shard < maxNetDebits.length; shard++) {
+        for (int shard = 0; shard < shardCount; shard++) {
             startRecount(shard, recountNumber);
         }
     }
@@ -97,35 +101,44 @@ final class CapPool {
         }
         recountNumbers[shard] = recountNumber;
         needsRound = true;
+        returnedRound = 0;
         outbox.sendMessage(shard, new CapMessage.Recount(capId, recountNumber, cap.version()));
     }
 
-    void applyRecountReply(int shard, CapMessage.RecountReply reply) {
-        if (recountNumbers[shard] == reply.number()) {
+    void applyRecountReply(int shard, long recountNumber, BigInteger netDebit) {
+        if (recountNumbers[shard] == recountNumber) {
             recountNumbers[shard] = NO_RECOUNT;
             missingReplyCount--;
-            moveToShard(shard, reply.netDebit() - maxNetDebits[shard]);
+            amounts.setMaxNetDebit(shard, netDebit);
             updateTarget();
         }
     }
 
-    void applyExchange(int shard, CapMessage.Exchange exchange) {
+    /** See {@link CapMessage.RepeatedExchange} for {@code arrivalRounds}, which is empty if every claim is new. */
+    void applyExchange(int shard, CapMessage.Exchange exchange, List<Long> arrivalRounds) {
         if (recountNumbers[shard] != NO_RECOUNT) {
             return;
         }
-        moveToShard(shard, -exchange.returnedAmount());
+        amounts.moveToShard(shard, -exchange.returnedAmount());
         if (exchange.round() == round && unconfirmedShards.get(shard)) {
             unconfirmedShards.clear(shard);
             nextRoundMillis = context.getTimeMillis() + ROUND_INTERVAL_MILLIS;
+            if (unconfirmedShards.isEmpty() && context.getRules().declinesAfterNewRound()) {
+                returnedRound = target <= 0 ? round : 0;
+                rounds.endRound(capId);
+            }
         }
-        long previousAmount = availableAmount;
+        long grantedAmount = 0;
         List<Long> grantedSequences = new ArrayList<>();
         List<Long> declinedSequences = new ArrayList<>();
-        for (CapMessage.Claim claim : exchange.claims()) {
+        for (int index = 0; index < exchange.claims().size(); index++) {
+            CapMessage.Claim claim = exchange.claims().get(index);
+            long arrivalRound = arrivalRounds.isEmpty() ? CapMessage.NO_ROUND : arrivalRounds.get(index);
             updateMedian(claim.amount());
-            switch (decideDebit(claim.amount())) {
+            switch (decideDebit(claim.amount(), arrivalRound == CapMessage.NO_ROUND ? round : arrivalRound)) {
                 case GRANTED -> {
-                    moveToShard(shard, claim.amount());
+                    amounts.moveToShard(shard, claim.amount());
+                    grantedAmount += claim.amount();
                     grantedSequences.add(claim.sequence());
                 }
                 case DECLINED -> declinedSequences.add(claim.sequence());
@@ -135,42 +148,74 @@ final class CapPool {
                 }
             }
         }
-        long refillAmount =
-                isCounted() ? Math.max(0, Math.min(exchange.refillAmount(), Math.min(target, availableAmount))) : 0;
-        moveToShard(shard, refillAmount);
+        long refillAmount = isCounted()
+                ? Math.max(0, Math.min(exchange.refillAmount(), Math.min(target, amounts.getAvailableAmount())))
+                : 0;
+        amounts.moveToShard(shard, refillAmount);
         outbox.sendMessage(
                 shard,
                 new CapMessage.Grant(
                         capId,
-                        previousAmount - availableAmount,
+                        grantedAmount + refillAmount,
                         refillAmount == exchange.refillAmount(),
                         grantedSequences,
                         declinedSequences));
         updateTarget();
     }
 
-    /** Books {@code amount}, which is negative for a payout. An undecided payout must be tried again. */
-    CapDecision applySettlement(long amount) {
-        CapDecision decision = amount > 0 ? CapDecision.GRANTED : decideDebit(-amount);
+    /** Books {@code amount}, which is negative for a payout. An undecided payout must be tried again with its {@code key}. */
+    CapDecision applySettlement(String key, long amount) {
+        CapDecision decision = amount > 0 ? CapDecision.GRANTED : decidePayout(key, -amount);
         if (decision == CapDecision.GRANTED) {
-            availableAmount += amount;
+            amounts.addSettlement(amount);
             nextRoundMillis = 0;
             updateTarget();
         } else if (decision == CapDecision.UNDECIDED && isCounted() && target > 0) {
             startRound(0);
+        } else if (decision == CapDecision.UNDECIDED && needsDeclineRound()) {
+            rounds.requestRound(capId);
         }
         return decision;
     }
 
-    private CapDecision decideDebit(long amount) {
-        if (isCounted() && amount <= availableAmount) {
+    private CapDecision decidePayout(String key, long amount) {
+        if (!context.getRules().declinesAfterNewRound()) {
+            return decideDebit(amount, round);
+        }
+        CapDecision decision = decideDebit(amount, payouts.recordAttempt(key, round, context.getTimeMillis()));
+        if (decision != CapDecision.UNDECIDED) {
+            payouts.removePayout(key);
+        }
+        return decision;
+    }
+
+    private CapDecision decideDebit(long amount, long arrivalRound) {
+        if (isCounted() && amount <= amounts.getAvailableAmount()) {
             return CapDecision.GRANTED;
         }
-        if (!isCounted() || !hasAllAllowances()) {
-            return CapDecision.UNDECIDED;
+        boolean needsNewRound = context.getRules().declinesAfterNewRound();
+        if (isCounted() && (needsNewRound ? returnedRound > arrivalRound : hasAllAllowances())) {
+            nextRoundMillis = context.getTimeMillis() + DECLINE_INTERVAL_MILLIS;
+            return CapDecision.DECLINED;
         }
-        nextRoundMillis = context.getTimeMillis() + DECLINE_INTERVAL_MILLIS;
-        return CapDecision.DECLINED;
+        if (needsNewRound) {
+            lastArrivalRound = Math.max(lastArrivalRound, arrivalRound);
+        }
+        return CapDecision.UNDECIDED;
+    }
+
+    /** Returns whether a debit has arrived since the present round began, and no other round is going to follow. */
+    private boolean needsDeclineRound() {
+        return isCounted() && hasAllAllowances() && lastArrivalRound >= round;
+    }
+
+    /** Runs when the {@link RoundLimiter} permits the requested round, and returns whether that is still needed. */
+    boolean tryStartDeclineRound() {
+        if (!needsDeclineRound()) {
+            return false;
+        }
+        startRound(target);
+        return true;
     }
 
     private boolean isCounted() {
@@ -187,13 +232,15 @@ final class CapPool {
         if (!isCounted()) {
             return;
         }
-        if (needsRound || (availableAmount < 0) != (target == CapMessage.Target.OVERDRAWN)) {
+        if (needsRound || (amounts.getAvailableAmount() < 0) != (target == CapMessage.Target.OVERDRAWN)) {
             startRound(computeTarget());
         } else if (waitingShards.isEmpty()) {
             if (isTargetOutdated() && computeTarget() != target) {
                 startRound(computeTarget());
             }
-        } else if (minUndecidedAmount <= availableAmount || hasAllAllowances()) {
+        } else if (minUndecidedAmount > amounts.getAvailableAmount() && needsDeclineRound()) {
+            rounds.requestRound(capId);
+        } else if (minUndecidedAmount <= amounts.getAvailableAmount() || hasAllAllowances()) {
             waitingShards.stream().forEach(this::sendTarget);
             forgetUndecidedClaims();
         } else if (target > 0) {
@@ -202,17 +249,18 @@ final class CapPool {
     }
 
     private boolean isTargetOutdated() {
-        long distributedAmount = maxNetDebits.length * target;
+        long distributedAmount = shardCount * target;
         return unconfirmedShards.isEmpty()
                 && context.getTimeMillis() >= nextRoundMillis
-                && (availableAmount < distributedAmount || availableAmount / MAX_TARGETS_PER_SHARD > distributedAmount);
+                && (amounts.getAvailableAmount() < distributedAmount
+                        || amounts.getAvailableAmount() / MAX_TARGETS_PER_SHARD > distributedAmount);
     }
 
     private long computeTarget() {
-        if (availableAmount < 0) {
+        if (amounts.getAvailableAmount() < 0) {
             return CapMessage.Target.OVERDRAWN;
         }
-        long share = (availableAmount / maxNetDebits.length + Math.max(0, target)) / TARGET_DIVISOR;
+        long share = (amounts.getAvailableAmount() / shardCount + Math.max(0, target)) / TARGET_DIVISOR;
         // The higher threshold for leaving 0 prevents an oscillation.
         return share < (target > 0 ? medianAmount : 2 * medianAmount) ? 0 : share;
     }
@@ -221,7 +269,8 @@ final class CapPool {
         round++;
         target = newTarget;
         needsRound = false;
-        unconfirmedShards.set(0, maxNetDebits.length);
+        returnedRound = newTarget > 0 ? 0 : returnedRound;
+        unconfirmedShards.set(0, shardCount);
         unconfirmedShards.stream().forEach(this::sendTarget);
         forgetUndecidedClaims();
     }
@@ -235,11 +284,6 @@ final class CapPool {
         minUndecidedAmount = NO_CLAIM;
     }
 
-    private void moveToShard(int shard, long amount) {
-        availableAmount -= amount;
-        maxNetDebits[shard] += amount;
-    }
-
     /** The estimate starts low, so that one large claim does not keep the target at 0. */
     private void updateMedian(long amount) {
         long step = Math.ceilDiv(medianAmount, MEDIAN_STEP_DIVISOR);
@@ -249,8 +293,7 @@ final class CapPool {
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(cap.amount());
         writer.writeVarLong(cap.version());
-        writer.writeSignedVarLong(availableAmount);
-        writer.writeVarLongs(maxNetDebits);
+        amounts.writeTo(writer);
         writer.writeVarLongs(recountNumbers);
         writer.writeBoolean(needsRound);
         writer.writeVarLong(round);
@@ -260,12 +303,16 @@ final class CapPool {
         writer.writeBytes(waitingShards.toByteArray());
         writer.writeVarLong(minUndecidedAmount);
         writer.writeVarLong(medianAmount);
+        if (context.getRules().declinesAfterNewRound()) {
+            writer.writeVarLong(returnedRound);
+            writer.writeVarLong(lastArrivalRound);
+            payouts.writeTo(writer);
+        }
     }
 
     void restore(ByteReader reader) {
         cap = new NetDebitCap(reader.readVarLong(), reader.readVarLong());
-        availableAmount = reader.readSignedVarLong();
-        maxNetDebits = reader.readVarLongs();
+        amounts.restore(reader);
         recountNumbers = reader.readVarLongs();
         missingReplyCount = (int) Arrays.stream(recountNumbers)
                 .filter(number -> number != NO_RECOUNT)
@@ -278,5 +325,10 @@ final class CapPool {
         waitingShards.or(BitSet.valueOf(reader.readBytes()));
         minUndecidedAmount = reader.readVarLong();
         medianAmount = reader.readVarLong();
+        if (context.getRules().declinesAfterNewRound()) {
+            returnedRound = reader.readVarLong();
+            lastArrivalRound = reader.readVarLong();
+            payouts.restore(reader);
+        }
     }
 }

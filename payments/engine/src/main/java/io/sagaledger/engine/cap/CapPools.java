@@ -6,6 +6,8 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.CapMessage;
 import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Settlement;
+import java.math.BigInteger;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -16,6 +18,7 @@ public final class CapPools {
     private final CapOutbox outbox;
     private final BooleanSupplier isRecovering;
     private final SettlementTable settlements;
+    private final RoundLimiter rounds;
     private final NavigableMap<Long, CapPool> poolsByCapId = new TreeMap<>();
 
     /** Belongs to the shard, so that a reply to a removed pool matches no recount of its successor. */
@@ -26,12 +29,13 @@ public final class CapPools {
         this.outbox = outbox;
         this.isRecovering = isRecovering;
         this.settlements = settlements;
+        rounds = new RoundLimiter(context.getSharding().shardCount());
     }
 
     void setCap(long capId, NetDebitCap cap) {
         CapPool pool = poolsByCapId.computeIfAbsent(capId, this::createPool);
         if (!pool.getCap().equals(cap)) {
-            pool.changeCap(cap, ++lastRecountNumber);
+            pool.changeCap(cap, settlements.getSettledAmount(capId), ++lastRecountNumber);
         }
     }
 
@@ -40,31 +44,43 @@ public final class CapPools {
     }
 
     private CapPool createPool(long capId) {
-        return new CapPool(context, outbox, isRecovering, capId, settlements.getSettledAmount(capId));
+        return new CapPool(context, outbox, isRecovering, rounds, capId);
     }
 
     void removeCap(long capId) {
         poolsByCapId.remove(capId);
+        rounds.endRound(capId);
+        startDeclineRounds();
     }
 
-    public void applyRecountReply(int sourceShard, CapMessage.RecountReply reply) {
-        CapPool pool = poolsByCapId.get(reply.capId());
+    public void applyRecountReply(int sourceShard, long capId, long recountNumber, BigInteger netDebit) {
+        CapPool pool = poolsByCapId.get(capId);
         if (pool != null) {
-            pool.applyRecountReply(sourceShard, reply);
+            pool.applyRecountReply(sourceShard, recountNumber, netDebit);
         }
     }
 
-    public void applyExchange(int sourceShard, CapMessage.Exchange exchange) {
+    public void applyExchange(int sourceShard, CapMessage.Exchange exchange, List<Long> arrivalRounds) {
         CapPool pool = poolsByCapId.get(exchange.capId());
         if (pool != null) {
-            pool.applyExchange(sourceShard, exchange);
+            pool.applyExchange(sourceShard, exchange, arrivalRounds);
+            startDeclineRounds();
         }
+    }
+
+    private void startDeclineRounds() {
+        rounds.startRounds(capId -> {
+            CapPool pool = poolsByCapId.get(capId);
+            return pool != null && pool.tryStartDeclineRound();
+        });
     }
 
     /** Stores {@code settlement} if the result is {@link CapDecision#GRANTED}, as it always is without a cap. */
     public CapDecision bookSettlement(Settlement settlement) {
         CapPool pool = poolsByCapId.get(NetDebitCap.toId(settlement.participantId(), settlement.currency()));
-        CapDecision decision = pool == null ? CapDecision.GRANTED : pool.applySettlement(settlement.amount());
+        CapDecision decision =
+                pool == null ? CapDecision.GRANTED : pool.applySettlement(settlement.key(), settlement.amount());
+        startDeclineRounds();
         if (decision == CapDecision.GRANTED) {
             settlements.addSettlement(settlement);
             context.getStateHash().add(settlement.participantId(), settlement.amount());
@@ -79,6 +95,7 @@ public final class CapPools {
 
     void updateTargets() {
         poolsByCapId.values().forEach(CapPool::updateTarget);
+        startDeclineRounds();
     }
 
     void writeTo(ByteWriter writer) {
@@ -87,12 +104,18 @@ public final class CapPools {
             target.writeVarLong(entry.getKey());
             entry.getValue().writeTo(target);
         });
+        if (context.getRules().declinesAfterNewRound()) {
+            rounds.writeTo(writer);
+        }
     }
 
     void restore(ByteReader reader) {
         lastRecountNumber = reader.readVarLong();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             poolsByCapId.computeIfAbsent(reader.readVarLong(), this::createPool).restore(reader);
+        }
+        if (context.getRules().declinesAfterNewRound()) {
+            rounds.restore(reader);
         }
     }
 }

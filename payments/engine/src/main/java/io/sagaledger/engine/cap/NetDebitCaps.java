@@ -33,7 +33,7 @@ public final class NetDebitCaps {
         this.context = context;
         this.isRecovering = isRecovering;
         outbox = new CapOutbox(context);
-        allowances = new CapAllowances(outbox, isRecovering);
+        allowances = new CapAllowances(context, outbox, isRecovering);
         settlements = new SettlementTable(context, space);
         pools = new CapPools(context, outbox, isRecovering, settlements);
     }

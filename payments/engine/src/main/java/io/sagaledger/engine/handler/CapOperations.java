@@ -129,7 +129,8 @@ public record CapOperations(MachineState state) {
                 caps.forEach((capId, cap) -> table.addTerm(capId, ExposureTable.Term.CAP, cap.amount() + 1));
             }
             state.caps.allowances.forEachReservedAmount(participantId, adder.apply(ExposureTable.Term.RESERVED));
-            state.sumPositions(participantId).forEachNetSentAmount(adder.apply(ExposureTable.Term.NET_SENT));
+            state.sumPositions(participantId)
+                    .forEachNetSentAmount((amount, capId) -> table.addNetSentAmount(capId, amount));
             state.caps.settlements.forEachSettledAmount(participantId, adder.apply(ExposureTable.Term.SETTLED));
             return new Response.Exposures(new ParticipantReports(state)
                     .addNames(

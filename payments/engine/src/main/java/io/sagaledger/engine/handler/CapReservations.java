@@ -15,6 +15,8 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.ApplyResult;
+import java.math.BigInteger;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +43,15 @@ public final class CapReservations implements WaitingSagas, ChannelListener {
         switch (message) {
             case CapMessage.Recount recount ->
                 caps.allowances.applyRecount(sourceShard, recount, state.getNetSentAmount(recount.capId()));
-            case CapMessage.RecountReply reply -> caps.pools.applyRecountReply(sourceShard, reply);
+            case CapMessage.RecountReply reply ->
+                caps.pools.applyRecountReply(
+                        sourceShard, reply.capId(), reply.number(), BigInteger.valueOf(reply.netDebit()));
+            case CapMessage.WideRecountReply reply ->
+                caps.pools.applyRecountReply(sourceShard, reply.capId(), reply.number(), reply.getNetDebit());
             case CapMessage.Target target -> caps.allowances.applyTarget(target);
-            case CapMessage.Exchange exchange -> caps.pools.applyExchange(sourceShard, exchange);
+            case CapMessage.Exchange exchange -> caps.pools.applyExchange(sourceShard, exchange, List.of());
+            case CapMessage.RepeatedExchange repeated ->
+                caps.pools.applyExchange(sourceShard, repeated.exchange(), repeated.arrivalRounds());
             case CapMessage.Grant grant -> caps.allowances.applyGrant(grant, this);
             case CapMessage.PayeeQuery(long payee, TransferId id) ->
                 caps.outbox.sendMessage(

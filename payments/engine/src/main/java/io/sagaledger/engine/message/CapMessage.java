@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.TransferId;
+import java.math.BigInteger;
 import java.util.List;
 
 /** The messages between the pool of a net debit cap and the account shards, which hold allowances of it. */
@@ -15,6 +16,11 @@ public sealed interface CapMessage extends Message.ForCap {
     int GRANT = 74;
     int PAYEE_QUERY = 75;
     int PAYEE_ANSWER = 76;
+    int REPEATED_EXCHANGE = 77;
+    int WIDE_RECOUNT_REPLY = 78;
+
+    /** The first round of a pool is 1. */
+    long NO_ROUND = 0;
 
     /** Writes the type code and the components. */
     void writeTo(ByteWriter writer);
@@ -36,6 +42,29 @@ public sealed interface CapMessage extends Message.ForCap {
             writeHeader(RECOUNT_REPLY, capId, writer);
             writer.writeVarLong(number);
             writer.writeSignedVarLong(netDebit);
+        }
+    }
+
+    /** From level 6, a {@link RecountReply} whose net debit does not fit a long. It is {@code highBits} times 2^64 plus the signed {@code lowBits}. */
+    record WideRecountReply(long capId, long number, long highBits, long lowBits) implements CapMessage {
+        public static WideRecountReply of(long capId, long number, BigInteger netDebit) {
+            long lowBits = netDebit.longValue();
+            long highBits = netDebit.subtract(BigInteger.valueOf(lowBits))
+                    .shiftRight(Long.SIZE)
+                    .longValueExact();
+            return new WideRecountReply(capId, number, highBits, lowBits);
+        }
+
+        public BigInteger getNetDebit() {
+            return BigInteger.valueOf(highBits).shiftLeft(Long.SIZE).add(BigInteger.valueOf(lowBits));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writeHeader(WIDE_RECOUNT_REPLY, capId, writer);
+            writer.writeVarLong(number);
+            writer.writeSignedVarLong(highBits);
+            writer.writeSignedVarLong(lowBits);
         }
     }
 
@@ -64,7 +93,11 @@ public sealed interface CapMessage extends Message.ForCap {
             implements CapMessage {
         @Override
         public void writeTo(ByteWriter writer) {
-            writeHeader(EXCHANGE, capId, writer);
+            writeWithType(EXCHANGE, writer);
+        }
+
+        private void writeWithType(int typeCode, ByteWriter writer) {
+            writeHeader(typeCode, capId, writer);
             writer.writeVarLong(round);
             writer.writeSignedVarLong(returnedAmount);
             writer.writeVarLong(refillAmount);
@@ -72,6 +105,19 @@ public sealed interface CapMessage extends Message.ForCap {
                 target.writeVarLong(claim.sequence);
                 target.writeVarLong(claim.amount);
             });
+        }
+    }
+
+    /**
+     * From level 6, an {@link Exchange} that repeats undecided claims. The shards keep the claims, so the pool's memory does not grow with them.
+     *
+     * @param arrivalRounds for each claim, the pool's round when it first answered that, or {@link #NO_ROUND} for a new one
+     */
+    record RepeatedExchange(Exchange exchange, List<Long> arrivalRounds) implements CapMessage {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            exchange.writeWithType(REPEATED_EXCHANGE, writer);
+            writer.writeList(arrivalRounds, (round, target) -> target.writeVarLong(round));
         }
     }
 
@@ -118,7 +164,16 @@ public sealed interface CapMessage extends Message.ForCap {
     }
 
     static boolean hasTypeCode(int typeCode) {
-        return typeCode >= RECOUNT && typeCode <= PAYEE_ANSWER;
+        return typeCode >= RECOUNT && typeCode <= WIDE_RECOUNT_REPLY;
+    }
+
+    private static Exchange readExchange(ByteReader reader) {
+        return new Exchange(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readSignedVarLong(),
+                reader.readVarLong(),
+                reader.readList(source -> new Claim(source.readVarLong(), source.readVarLong())));
     }
 
     static CapMessage readBody(int typeCode, ByteReader reader) {
@@ -127,13 +182,15 @@ public sealed interface CapMessage extends Message.ForCap {
             case RECOUNT_REPLY ->
                 new RecountReply(reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong());
             case TARGET -> new Target(reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong());
-            case EXCHANGE ->
-                new Exchange(
+            case WIDE_RECOUNT_REPLY ->
+                new WideRecountReply(
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readSignedVarLong(),
-                        reader.readVarLong(),
-                        reader.readList(source -> new Claim(source.readVarLong(), source.readVarLong())));
+                        reader.readSignedVarLong());
+            case EXCHANGE -> readExchange(reader);
+            case REPEATED_EXCHANGE ->
+                new RepeatedExchange(readExchange(reader), reader.readList(ByteReader::readVarLong));
             case GRANT ->
                 new Grant(
                         reader.readVarLong(),

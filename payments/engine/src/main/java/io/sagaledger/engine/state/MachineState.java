@@ -48,6 +48,7 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
@@ -55,6 +56,7 @@ import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.settings.ReplicatedSettings;
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -211,12 +213,8 @@ public final class MachineState {
     }
 
     /** Returns this shard's part of the payments sent, less those received, for {@code capId}. */
-    public long getNetSentAmount(long capId) {
-        long amount = ledger.getSealedPositions().getNetSentAmount(capId);
-        for (var window : context.getWindows().listUnsealedWindows()) {
-            amount += window.totals().getNetSentAmount(capId);
-        }
-        return amount;
+    public BigInteger getNetSentAmount(long capId) {
+        return sumPositions(NetDebitCap.getParticipantId(capId)).getNetSentAmount(capId);
     }
 
     public long getKeyCutoffMillis() {

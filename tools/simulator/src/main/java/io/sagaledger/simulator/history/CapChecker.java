@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settlement;
@@ -9,6 +10,8 @@ import io.sagaledger.model.operation.cap.BookSettlement;
 import io.sagaledger.model.operation.cap.PutCap;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks that no exposure exceeds the greatest amount of its cap, and that it counts each payment and settlement once. */
-record CapChecker(FinalLedger ledger, Observations observations, WriteIndex writes) {
+/** Checks that no exposure exceeds the greatest amount of its cap, that it counts each payment and settlement once, and that each decline was needed. */
+record CapChecker(FinalLedger ledger, ChangeLog changes, Observations observations, WriteIndex writes) {
     /** A change of an exposure, which happened between two logical times. */
     private record Movement(long amount, long startTime, long endTime) {}
 
@@ -36,10 +39,11 @@ record CapChecker(FinalLedger ledger, Observations observations, WriteIndex writ
             List<Movement> movements = Stream.concat(
                             streamPayments(name), streamSettlements(operations, name, capProbe))
                     .toList();
+            checkDeclines(operations, name, movements);
             checkLowerBounds(name, maxAmount, movements);
             operations.forEach(read -> checkRead(read, name, maxAmount));
             long expected = movements.stream().mapToLong(Movement::amount).sum();
-            long actual = capProbe.getExposure(name).getAmount();
+            long actual = capProbe.getExposure(name).getAmount().longValueExact();
             Invariant.NET_DEBIT_CAP.checkCondition(
                     actual == expected, "participant=%s ends with exposure=%s, expected %s", name, actual, expected);
         });
@@ -78,12 +82,69 @@ record CapChecker(FinalLedger ledger, Observations observations, WriteIndex writ
         }
     }
 
+    private void checkDeclines(List<Operation> operations, String name, List<Movement> movements) {
+        for (Response.Transfer transfer : ledger.getTransfers()) {
+            if (transfer.reason() == Reason.NET_DEBIT_CAP_EXCEEDED && name.equals(findParticipant(transfer.payer()))) {
+                checkDecline(
+                        name,
+                        movements,
+                        transfer,
+                        new Movement(
+                                transfer.amount(),
+                                writes.getStartTime(transfer),
+                                observations.findTerminalTime(transfer.id())));
+            }
+        }
+        // Concurrent attempts with one key are one payout.
+        Map<BookSettlement, Long> firstTimes = new HashMap<>();
+        for (Operation attempt : operations) {
+            if (attempt.getRequest() instanceof BookSettlement payout
+                    && payout.name().equals(name)) {
+                long startTime = firstTimes.merge(payout, attempt.getStartTime(), Math::min);
+                if (attempt.hasError(ErrorCode.NET_DEBIT_CAP_EXCEEDED)) {
+                    checkDecline(
+                            name, movements, attempt, new Movement(-payout.amount(), startTime, attempt.getEndTime()));
+                }
+            }
+        }
+    }
+
+    /** Counts the decreases that were acknowledged before {@code debit} started, and every increase or reservation that can have overlapped it. */
+    private void checkDecline(String name, List<Movement> movements, Object declined, Movement debit) {
+        long movedAmount = movements.stream()
+                .filter(movement -> movement.amount() > 0
+                        ? movement.startTime() < debit.endTime()
+                        : movement.endTime() < debit.startTime())
+                .mapToLong(Movement::amount)
+                .sum();
+        long releasedAmount = ledger.getTransfers().stream()
+                .filter(transfer -> name.equals(findParticipant(transfer.payer()))
+                        && transfer.payee() != 0
+                        && transfer.reason() != Reason.NET_DEBIT_CAP_EXCEEDED
+                        && writes.getStartTime(transfer) < debit.endTime()
+                        && observations.findTerminalTime(transfer.id()) > debit.startTime())
+                .mapToLong(transfer -> transfer.amount() - transfer.capturedAmount())
+                .sum();
+        long minCapAmount = Collections.min(changes.listPossibleValues(
+                debit.startTime(),
+                debit.endTime(),
+                Long.MAX_VALUE,
+                change ->
+                        change.getRequest() instanceof PutCap put && put.name().equals(name) ? put.amount() : null));
+        Invariant.NET_DEBIT_CAP.checkCondition(
+                movedAmount + releasedAmount + debit.amount() > minCapAmount,
+                "%s was declined at an exposure of at most %s and a cap of at least %s",
+                declined,
+                movedAmount + releasedAmount,
+                minCapAmount);
+    }
+
     private static void checkRead(Operation read, String name, long maxAmount) {
         if (read.getResponse() instanceof Response.Exposures result) {
             result.listExposures().stream()
                     .filter(exposure -> exposure.participant().equals(name) && exposure.capAmount() != null)
                     .forEach(exposure -> Invariant.NET_DEBIT_CAP.checkCondition(
-                            exposure.getAmount() <= maxAmount && exposure.reserved() >= 0,
+                            exposure.getAmount().longValueExact() <= maxAmount && exposure.reserved() >= 0,
                             "%s shows %s, whose cap is at most %s",
                             read,
                             exposure,

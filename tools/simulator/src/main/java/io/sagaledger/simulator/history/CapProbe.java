@@ -55,7 +55,8 @@ final class CapProbe {
     /** Pays the headroom in again afterwards. {@code keyPrefix} must be new. */
     void checkHeadrooms(String keyPrefix) {
         for (ExposureTable.Exposure exposure : exposuresByName.values()) {
-            long headroom = Math.max(0, Objects.requireNonNull(exposure.getHeadroom()));
+            long headroom =
+                    Math.max(0, Objects.requireNonNull(exposure.getHeadroom()).longValueExact());
             checkSettlement(exposure, keyPrefix + "-excess", -(headroom + 1), false);
             if (headroom > 0) {
                 checkSettlement(exposure, keyPrefix + "-payout", -headroom, true);

@@ -161,7 +161,7 @@ public final class HistoryChecker {
         operations.forEach(positions::checkPositions);
         positions.checkFinalPositions(readPositions());
         var capProbe = new CapProbe(client, cluster.getNodes().getFirst());
-        new CapChecker(ledger, observations, writes).checkCaps(operations, capProbe);
+        new CapChecker(ledger, changes, observations, writes).checkCaps(operations, capProbe);
         capProbe.checkHeadrooms("healed");
         var windows = new WindowChecker(cluster, client);
         windows.checkTotals(ledger.getTransfers());
