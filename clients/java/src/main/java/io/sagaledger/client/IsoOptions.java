@@ -4,7 +4,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the transactions of a pacs.008 are executed. A repetition of the message needs the same {@code timeoutMs} and {@code deadline}.
+ * How the transactions of a pacs.008 are executed. A repetition of the message keeps the first {@code timeoutMs} and {@code deadline}.
  *
  * @param waitsForOutcome whether the response has the outcomes, instead of {@code PDNG} for the payments that wait for their payees' banks
  * @param timeoutMs null for the default of a transfer

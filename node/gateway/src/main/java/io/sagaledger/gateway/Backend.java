@@ -33,6 +33,11 @@ public interface Backend {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Returns the highest feature level that this node knows its cluster to use. */
+    default int getFeatureLevel() {
+        return getSettings().featureLevel();
+    }
+
     ClusterView getClusterView();
 
     /** Returns this node's estimate of the present log time. */

@@ -12,8 +12,8 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.transaction.GetClaim;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.transfer.FindTransfer;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
@@ -135,7 +135,7 @@ class IsoEndpointTest extends GatewayTestBase {
 
     /** Sends a pacs.008 whose transaction id the shards do not know, as after the deletion of its claim. */
     private String sendOldMessage(int ageHours) throws Exception {
-        backend.override = request -> request instanceof FindTransfer ? Problems.TRANSFER_NOT_FOUND : null;
+        backend.override = request -> request instanceof GetClaim ? Problems.TRANSFER_NOT_FOUND : null;
         Instant creationTime = Instant.ofEpochMilli(backend.getLogTimeMillis()).minus(Duration.ofHours(ageHours));
         String message = formatMessage(1).replaceFirst("<CreDtTm>[^<]+", "<CreDtTm>" + creationTime);
         return sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, message)).body();

@@ -94,6 +94,7 @@ final class NodeApi {
                 context.tls);
         return new NodeBackend(
                 context.requests,
+                context.featureLevel,
                 context.operatorTokens,
                 this::refreshOperatorTokens,
                 context.auditLog,

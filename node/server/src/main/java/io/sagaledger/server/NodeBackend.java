@@ -17,6 +17,7 @@ import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.timing.Phase;
 import io.sagaledger.server.timing.PhaseTimes;
+import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 final class NodeBackend implements Backend {
 
     private final RequestDispatcher requests;
+    private final ActiveFeatureLevel featureLevel;
     private final OperatorTokenExchange operatorTokens;
     private final Supplier<CompletableFuture<Boolean>> tokenRefresh;
     private final DeferredAuditLog auditLog;
@@ -42,6 +44,7 @@ final class NodeBackend implements Backend {
 
     NodeBackend(
             RequestDispatcher requests,
+            ActiveFeatureLevel featureLevel,
             OperatorTokenExchange operatorTokens,
             Supplier<CompletableFuture<Boolean>> tokenRefresh,
             DeferredAuditLog auditLog,
@@ -53,6 +56,7 @@ final class NodeBackend implements Backend {
             RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
+        this.featureLevel = featureLevel;
         this.operatorTokens = operatorTokens;
         this.tokenRefresh = tokenRefresh;
         this.auditLog = auditLog;
@@ -64,6 +68,11 @@ final class NodeBackend implements Backend {
         this.phases = phases;
         this.requestWindow = requestWindow;
         this.extraRoutes = extraRoutes;
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return featureLevel.getLevel();
     }
 
     @Override

@@ -115,6 +115,11 @@ final class TestWorker implements WriteCall {
     }
 
     @Override
+    public long getClusterTimeMillis() {
+        return cluster.getTimeMillis();
+    }
+
+    @Override
     public void submitRequest(MachineRequest request, Consumer<MachineResponse> callback) {
         submissions.add(new Submission((Request) request, callback));
     }

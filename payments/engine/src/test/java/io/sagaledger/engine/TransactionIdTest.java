@@ -397,10 +397,28 @@ class TransactionIdTest {
 
         if (isClaimDelayed) {
             assertThat(((Response.Transfer) response).reason()).isEqualTo(Reason.EXPIRED);
+            assertThat(findTransfer(sender, ID)).isEqualTo(response);
         } else {
             assertProblem(response, ErrorCode.DEADLINE_PASSED);
+            assertProblem(findTransfer(sender, ID), ErrorCode.TRANSFER_NOT_FOUND);
         }
-        assertProblem(findTransfer(sender, ID), ErrorCode.TRANSFER_NOT_FOUND);
+        cluster.assertBalances(PAYEE, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usesTheIdOfATransferWhoseClaimMissesTheDeadline(boolean waitsForOutcome) {
+        TestWorker worker = startPayment(withTransactionId(new CreateTransfer(
+                                PAYER, ID, PAYEE, AMOUNT, TIMEOUT_MILLIS, null, false, waitsForOutcome))
+                        .withDeadline(cluster.getTimeMillis() + 500))
+                .executeRequest(CreateTransfer.class);
+        cluster.addLead(CLAIM_SHARD, 500);
+
+        Response.Transfer expired = worker.awaitTransfer();
+
+        assertThat(expired.reason()).isEqualTo(Reason.EXPIRED);
+        assertThat(findTransfer(sender, ID)).isEqualTo(expired);
+        assertThat(pay(createPayment(OTHER_PAYER, ID)).reason()).isEqualTo(Reason.DUPLICATE_TRANSACTION);
     }
 
     @Test
@@ -427,16 +445,22 @@ class TransactionIdTest {
         assertThat(findTransfer(sender, ID)).isEqualTo(reuse);
     }
 
-    @Test
-    void restoresALostClaimByARetry() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresALostClaimByARetry(boolean hasDeadlinePassed) {
         Runnable rollback = cluster.prepareRollback(2);
         String id = findId(2);
-        Response.Transfer original = pay(createPayment(PAYER, id));
+        CreateTransfer request = createPayment(PAYER, id)
+                .withDeadline(hasDeadlinePassed ? cluster.getTimeMillis() + 5_000 : CreateTransfer.NO_DEADLINE);
+        Response.Transfer original = pay(request);
+        cluster.advanceTime(5_000);
         rollback.run();
         cluster.reconcileShards(2, 0);
         cluster.reconcileShards(2, 1);
 
-        assertThat(pay(createPayment(PAYER, id))).isEqualTo(original);
+        TestWorker retry = startPayment(request);
+        assertThat(retry.awaitTransfer()).isEqualTo(original);
+        retry.runUntilIdle();
         assertThat(findTransfer(sender, id)).isEqualTo(original);
         assertThat(pay(createPayment(OTHER_PAYER, id)).reason()).isEqualTo(Reason.DUPLICATE_TRANSACTION);
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.iso20022;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.iso20022.schema.DetailsSchema;
 import io.sagaledger.iso20022.schema.ElementType.Child;
@@ -8,6 +9,7 @@ import io.sagaledger.iso20022.schema.ElementType.Kind;
 import io.sagaledger.iso20022.schema.ElementType.Simple;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts from {@link PaymentDetails} what a receiver needs that does not read XML. */
@@ -19,6 +21,8 @@ public final class DetailsSummary {
             "/CdtrAcct/Id/IBAN", "creditor_iban",
             "/RmtInf/Ustrd", "remittance",
             "/RmtInf/Strd/CdtrRefInf/Ref", "creditor_reference");
+
+    private static final Set<String> PARTY_NAMES = Set.of("Dbtr", "Cdtr", "UltmtDbtr", "UltmtCdtr");
 
     private DetailsSummary() {}
 
@@ -47,6 +51,38 @@ public final class DetailsSummary {
                         var _ = input.readString();
                     }
                     appendText(NAMES_BY_PATH.get(path), input.readString(), texts);
+                }
+            }
+        }
+    }
+
+    /** Adds the names of the parties and all texts of the remittance in {@code encodedDetails} to {@code hash}. */
+    static void hashNamesAndRemittance(byte[] encodedDetails, HashStream64 hash) {
+        hashChildren(new ByteReader(encodedDetails), DetailsSchema.TRANSACTION, "", false, hash);
+    }
+
+    private static void hashChildren(
+            ByteReader input, Complex type, String name, boolean isRemittance, HashStream64 hash) {
+        while (input.hasRemaining()) {
+            int index = input.readByte();
+            if (index == DetailsSchema.END_OF_CHILDREN) {
+                return;
+            }
+            Child child = type.children().get(index);
+            switch (child.type()) {
+                case Complex complex ->
+                    hashChildren(
+                            input,
+                            complex,
+                            child.name(),
+                            isRemittance || child.name().equals("RmtInf"),
+                            hash);
+                case Simple simple -> {
+                    String text =
+                            simple.kind() == Kind.AMOUNT ? input.readString() + input.readString() : input.readString();
+                    if (isRemittance || (child.name().equals("Nm") && PARTY_NAMES.contains(name))) {
+                        hash.putString(name).putString(text);
+                    }
                 }
             }
         }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param notifiesPayer whether the payer's participant gets a notice of any outcome
  * @param paymentDetails the encoded parties and remittance, which only the payee's participant needs. A terminal transfer has none.
  * @param detailsHash of the agents, the parties' names and the remittance of a pacs.008, or {@link #NO_DETAILS_HASH} below feature level 6
+ * @param creationMillis the {@code CreDtTm} of that pacs.008, or 0 below feature level 6
  * @param creditorAgentId the participant that must hold the payee's alias, or 0 for any. Only the worker that resolves the alias gets it.
  */
 @SuppressWarnings("ArrayRecordComponent") // The array is never modified, and equals compares its content.
@@ -30,6 +31,7 @@ public record IsoData(
         boolean notifiesPayer,
         byte[] paymentDetails,
         long detailsHash,
+        long creationMillis,
         int creditorAgentId) {
     public static final long NO_DETAILS_HASH = 0;
     public static final IsoData EMPTY = new IsoData(null, 0, null, null, null, null, null, false, new byte[0]);
@@ -42,6 +44,7 @@ public record IsoData(
     private static final int NOTIFIES_PAYER_FLAG = 1;
     private static final int DETAILS_HASH_FLAG = 2;
     private static final int CREDITOR_AGENT_FLAG = 4;
+    private static final int CREATION_TIME_FLAG = 8;
 
     public IsoData(
             @Nullable String messageId,
@@ -64,23 +67,28 @@ public record IsoData(
                 notifiesPayer,
                 paymentDetails,
                 NO_DETAILS_HASH,
+                0,
                 0);
     }
 
     public IsoData withoutPaymentDetails() {
-        return copyWith(returnKey, notifiesPayer, EMPTY.paymentDetails, detailsHash, creditorAgentId);
+        return copyWith(returnKey, notifiesPayer, EMPTY.paymentDetails, detailsHash, creationMillis, creditorAgentId);
     }
 
     public IsoData withPayerNotice() {
-        return copyWith(returnKey, true, paymentDetails, detailsHash, creditorAgentId);
+        return copyWith(returnKey, true, paymentDetails, detailsHash, creationMillis, creditorAgentId);
     }
 
     public IsoData withDetailsHash(long hash) {
-        return copyWith(returnKey, notifiesPayer, paymentDetails, hash, creditorAgentId);
+        return copyWith(returnKey, notifiesPayer, paymentDetails, hash, creationMillis, creditorAgentId);
+    }
+
+    public IsoData withCreationMillis(long timeMillis) {
+        return copyWith(returnKey, notifiesPayer, paymentDetails, detailsHash, timeMillis, creditorAgentId);
     }
 
     public IsoData withCreditorAgent(int participantId) {
-        return copyWith(returnKey, notifiesPayer, paymentDetails, detailsHash, participantId);
+        return copyWith(returnKey, notifiesPayer, paymentDetails, detailsHash, creationMillis, participantId);
     }
 
     private IsoData copyWith(
@@ -88,6 +96,7 @@ public record IsoData(
             boolean newNotifiesPayer,
             byte[] newDetails,
             long newDetailsHash,
+            long newCreationMillis,
             int newCreditorAgentId) {
         return new IsoData(
                 messageId,
@@ -100,6 +109,7 @@ public record IsoData(
                 newNotifiesPayer,
                 newDetails,
                 newDetailsHash,
+                newCreationMillis,
                 newCreditorAgentId);
     }
 
@@ -131,7 +141,7 @@ public record IsoData(
     }
 
     public IsoData withReturnKey(String key) {
-        return copyWith(key, notifiesPayer, paymentDetails, detailsHash, creditorAgentId);
+        return copyWith(key, notifiesPayer, paymentDetails, detailsHash, creationMillis, creditorAgentId);
     }
 
     public int estimateEncodedBytes() {
@@ -151,10 +161,14 @@ public record IsoData(
         writer.writeNullableString(returnKey);
         writer.writeByte((notifiesPayer ? NOTIFIES_PAYER_FLAG : 0)
                 | (detailsHash == NO_DETAILS_HASH ? 0 : DETAILS_HASH_FLAG)
+                | (creationMillis == 0 ? 0 : CREATION_TIME_FLAG)
                 | (creditorAgentId == 0 ? 0 : CREDITOR_AGENT_FLAG));
         writer.writeBytes(paymentDetails);
         if (detailsHash != NO_DETAILS_HASH) {
             writer.writeLong(detailsHash);
+        }
+        if (creationMillis != 0) {
+            writer.writeSignedVarLong(creationMillis);
         }
         if (creditorAgentId != 0) {
             writer.writeVarLong(creditorAgentId);
@@ -181,6 +195,7 @@ public record IsoData(
                 (flags & NOTIFIES_PAYER_FLAG) != 0,
                 reader.readBytes(),
                 (flags & DETAILS_HASH_FLAG) == 0 ? NO_DETAILS_HASH : reader.readLong(),
+                (flags & CREATION_TIME_FLAG) == 0 ? 0 : reader.readSignedVarLong(),
                 (flags & CREDITOR_AGENT_FLAG) == 0 ? 0 : reader.readVarInt());
     }
 

@@ -10,6 +10,8 @@ public interface WriteCall {
     /** Returns the time since the worker received the write. */
     long getAgeNanos();
 
+    long getClusterTimeMillis();
+
     void submitRequest(MachineRequest request, Consumer<MachineResponse> callback);
 
     /** Routes the resolved {@code write} like any other. A row that satisfies {@code isFinal} ends the call, and {@code callback} gets any other response. */

@@ -96,6 +96,11 @@ public final class ResolutionClient implements ClientSink {
         }
 
         @Override
+        public long getClusterTimeMillis() {
+            return context.getClusterTimeMillis();
+        }
+
+        @Override
         public void submitRequest(MachineRequest request, Consumer<MachineResponse> callback) {
             requests.submitRequest(principal, request, getShard(request), source, callback);
         }

@@ -1,5 +1,6 @@
 package io.sagaledger.gateway.iso;
 
+import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.SettingsCache;
@@ -7,13 +8,19 @@ import io.sagaledger.iso20022.AccountId;
 import io.sagaledger.iso20022.CreditTransfer;
 import io.sagaledger.iso20022.LedgerValues;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.operation.account.GetAccountProfile;
+import io.sagaledger.model.operation.transaction.TransferOutcomes;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.RequestRow;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,30 +29,34 @@ import org.jspecify.annotations.Nullable;
 final class CreditTransferTranslator {
     static final Operation CREATE_TRANSFER = Operation.getByBatchName("create_transfer");
 
+    /** No alias has this participant. The settings can lose a BIC after its check. */
+    private static final int UNKNOWN_AGENT_ID = Integer.MAX_VALUE;
+
     private final SettingsCache settings;
     private final Settings.Participant sender;
     private final MessageOptions options;
-    private final PaymentFinder finder;
     private final Supplier<Fields> fieldsFactory;
     private final long deadlineMillis;
     private final Response.@Nullable Problem timeViolation;
+    private final MessageValidity validity;
+    private final boolean hashesDetails;
 
     CreditTransferTranslator(
             SettingsCache settings,
             Settings.Participant sender,
             MessageOptions options,
             MessageValidity validity,
-            PaymentFinder finder,
             Supplier<Fields> fieldsFactory) {
         this.settings = settings;
         this.sender = sender;
         this.options = options;
-        this.finder = finder;
         this.fieldsFactory = fieldsFactory;
         // The shard enforces the end too, in its own time.
         deadlineMillis =
                 Math.min(options.deadlineMillis(), validity.getDeadline().toEpochMilli());
         timeViolation = validity.isCurrent() ? null : validity.createProblem();
+        this.validity = validity;
+        hashesDetails = settings.getFeatureLevel() >= FeatureLevel.LEVEL_6;
     }
 
     /** Returns whether {@code transfer} can be submitted without a read. */
@@ -70,7 +81,7 @@ final class CreditTransferTranslator {
                 Field.PAYEE_ALIAS,
                 Field.PAYEE_ALIAS_TYPE,
                 Field.PAYEE_ALIAS_VALUE);
-        fields.putIsoData(LedgerValues.toIsoData(transfer, sender.delivery().iso20022() && !options.waitsForOutcome()));
+        fields.putIsoData(createIsoData(transfer));
         return fields.putString(Field.TRANSACTION_ID, transfer.payment().getTransactionId())
                 .putString(Field.REFERENCE, transfer.payment().endToEndId())
                 .putInteger(Field.AMOUNT, transfer.amount().minorUnits())
@@ -78,6 +89,19 @@ final class CreditTransferTranslator {
                 .putInteger(Field.TIMEOUT_MS, options.timeoutMillis())
                 .putTime(Field.DEADLINE, deadlineMillis)
                 .putString(Field.WAIT, options.waitsForOutcome() ? null : "accepted");
+    }
+
+    private IsoData createIsoData(CreditTransfer transfer) {
+        IsoData data = LedgerValues.toIsoData(transfer, sender.delivery().iso20022() && !options.waitsForOutcome());
+        String creditorBic = transfer.creditorAgentBic();
+        if (creditorBic != null && transfer.creditorAccount().scheme() == AccountId.Scheme.IBAN) {
+            Settings.Participant agent = settings.findParticipantByBic(creditorBic);
+            data = data.withCreditorAgent(agent == null ? UNKNOWN_AGENT_ID : agent.id());
+        }
+        return hashesDetails
+                ? data.withDetailsHash(transfer.hashDetails())
+                        .withCreationMillis(validity.creationTime().toEpochMilli())
+                : data;
     }
 
     private static void putAccount(
@@ -100,6 +124,10 @@ final class CreditTransferTranslator {
                     .formatted(debtorBic, sender.delivery().bic()));
         }
         String creditorBic = transfer.creditorAgentBic();
+        if (CreditTransfer.AGENT_WITHOUT_BIC.equals(creditorBic)) {
+            return createBicProblem(
+                    "CdtrAgt has no FinInstnId/BICFI, which is the only supported identification of a participant");
+        }
         return creditorBic != null && settings.findParticipantByBic(creditorBic) == null
                 ? createBicProblem("CdtrAgt=%s is the bic of no participant".formatted(creditorBic))
                 : null;
@@ -115,7 +143,7 @@ final class CreditTransferTranslator {
         if (violation == null) {
             checkCreditorAccount(transfer, call, false);
         } else {
-            rejectUnlessRepeated(transfer, violation, call);
+            rejectTransfer(transfer, violation, call);
         }
     }
 
@@ -139,7 +167,7 @@ final class CreditTransferTranslator {
                 call.sendView(problem);
             } else {
                 // The same answer for both causes tells nothing about other banks' accounts.
-                rejectUnlessRepeated(
+                rejectTransfer(
                         transfer,
                         Response.Problem.ofInvalidField(
                                 Field.PAYEE.getName(),
@@ -153,17 +181,32 @@ final class CreditTransferTranslator {
         NestedCall.executeRoute(CREATE_TRANSFER, fillFields(transfer, fieldsFactory.get()), call);
     }
 
-    /** A BIC can have changed, or the message have expired, since an earlier attempt has settled. That must not be reported as rejected. */
-    private void rejectUnlessRepeated(CreditTransfer transfer, Response.Problem violation, RouteCall call) {
-        finder.findByTransactionId(
-                sender, Objects.requireNonNull(transfer.payment().getTransactionId()), call, view -> {
-                    boolean isRepeated = view instanceof Response.Transfer stored
-                            && stored.amount() == transfer.amount().minorUnits()
-                            && Objects.equals(
-                                    stored.reference(), transfer.payment().endToEndId());
-                    boolean isUndecided =
-                            view instanceof Response.Problem problem && problem.code() != ErrorCode.TRANSFER_NOT_FOUND;
-                    call.sendView(isRepeated || isUndecided ? view : violation);
-                });
+    /** A BIC can have changed, or the message have expired, since an earlier copy has paid. The call then ends with that copy's transfer. */
+    private void rejectTransfer(CreditTransfer transfer, Response.Problem violation, RouteCall call) {
+        CreateTransfer request;
+        try {
+            request = (CreateTransfer) ((RowHandler) CREATE_TRANSFER.route().handler())
+                    .parseRow(fillFields(transfer, fieldsFactory.get()), new RequestRow());
+        } catch (ApiException _) {
+            // Every copy has the same invalid field.
+            call.sendView(violation);
+            return;
+        }
+        var outcomes = new TransferOutcomes(
+                (other, callback) -> call.submitRequest(call.getPrincipal(), other, callback), sender.id(), request);
+        if (timeViolation == null) {
+            outcomes.rejectRequest(violation, call::sendView);
+        } else if (validity.creationTime().isAfter(validity.now())) {
+            outcomes.rejectEarlyRequest(violation, call::sendView);
+        } else {
+            outcomes.rejectExpiredRequest(violation, result -> {
+                if (result instanceof Response.Problem problem && problem.awaitsRepair()) {
+                    // A retry repairs a missing debit at any time, and starts nothing else after its deadline.
+                    call.submitRequest(request.withDeadline(1));
+                } else {
+                    call.sendView(result);
+                }
+            });
+        }
     }
 }

@@ -182,11 +182,6 @@ final class PaymentFinder {
         createLookup(payer, payment.getTransactionId(), call).findTransfer(selection::addHolder, finish);
     }
 
-    void findByTransactionId(
-            Settings.Participant payer, String transactionId, RouteCall call, Consumer<Response> callback) {
-        createLookup(payer, transactionId, call).findTransfer(callback);
-    }
-
     private static TransactionLookup createLookup(Settings.Participant payer, String transactionId, RouteCall call) {
         return new TransactionLookup(
                 (read, callback) -> call.submitRequest(call.getPrincipal(), read, callback),

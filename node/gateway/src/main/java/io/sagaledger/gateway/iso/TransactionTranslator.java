@@ -59,7 +59,7 @@ public final class TransactionTranslator {
                 new PaymentFinder(settings, sender, message, fieldsFactory.get().getShardCount());
         creditTransfers = validity == null
                 ? null
-                : new CreditTransferTranslator(settings, sender, options, validity, finder, fieldsFactory);
+                : new CreditTransferTranslator(settings, sender, options, validity, fieldsFactory);
         recalls = new RecallTranslator(message, finder, fieldsFactory);
     }
 

@@ -34,6 +34,11 @@ public final class SettingsCache {
         return selectNewer(backend.getSettings(), Objects.requireNonNull(newestResponse.get()));
     }
 
+    /** Returns the highest feature level that this gateway knows its cluster to use. The settings have only a finalized one. */
+    public int getFeatureLevel() {
+        return Math.max(backend.getFeatureLevel(), getNewest().featureLevel());
+    }
+
     /** Returns the participant's principal for {@code tokenHash} in the newest settings, or null. */
     public @Nullable Principal findPrincipal(String tokenHash) {
         Settings settings = getNewest();

@@ -102,7 +102,7 @@ public final class ClaimHolders {
         SagaDetails details = saga.getDetails();
         IsoData iso = Objects.requireNonNullElse(details.attributes().iso(), IsoData.EMPTY);
         saga.setDetails(details.withAttributes(details.attributes().withIso(iso.withPayerNotice())));
-        engine.storeWaitingSaga(saga);
+        state.sagas.updateDetails(saga);
         return new ApplyResult.Ready(saga.toResponse());
     }
 

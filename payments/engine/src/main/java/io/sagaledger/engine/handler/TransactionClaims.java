@@ -20,6 +20,7 @@ import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -129,17 +130,20 @@ final class TransactionClaims implements KeyScope {
     private Function<HistoryReader, @Nullable Response> prepareRefusalLookup(ClaimTransaction request) {
         var key = new MessageKey(request.participantId(), request.transactionId(), request.contentHash());
         boolean hasContent = request.contentHash() != ClaimTransaction.NO_CONTENT;
-        Function<HistoryReader, Response.@Nullable MessageOutcome> outcomeLookup =
-                outcomes.prepareLookup(hasContent ? key : key.toMarkerKey());
+        List<Function<HistoryReader, Response.@Nullable MessageOutcome>> outcomeLookups = hasContent
+                ? List.of(outcomes.prepareLookup(key), outcomes.prepareLookup(key.toTimedKey(request.creationMillis())))
+                : List.of(outcomes.prepareLookup(key.toMarkerKey()));
         Function<HistoryReader, Response.@Nullable Claim> claimLookup =
                 prepareLookup(request.participantId(), request.transactionId());
         return reader -> {
             // The history can grow between the reads. In this order, no claim that follows an outcome is returned
             // without that.
             Response.Claim newest = claimLookup.apply(reader);
-            Response.MessageOutcome outcome = outcomeLookup.apply(reader);
-            if (outcome != null) {
-                return hasContent ? outcome : TransactionIds.CONTENT_HASH_REQUIRED;
+            for (Function<HistoryReader, Response.@Nullable MessageOutcome> lookup : outcomeLookups) {
+                Response.MessageOutcome outcome = lookup.apply(reader);
+                if (outcome != null) {
+                    return hasContent ? outcome : TransactionIds.CONTENT_HASH_REQUIRED;
+                }
             }
             return blocksRequest(newest, request) ? newest : null;
         };

@@ -2,33 +2,29 @@ package io.sagaledger.engine.runtime;
 
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Problems;
-import io.sagaledger.model.Reason;
 import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferResponseRow;
-import io.sagaledger.model.TransferState;
-import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.alias.ResolveAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
-import io.sagaledger.model.operation.transaction.TransactionLookup;
+import io.sagaledger.model.operation.transaction.TransferOutcomes;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineResponse;
-import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WriteCall;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the aliases of a transfer with their accounts, and submits it. The nearest replicas resolve them. A confirmed read follows only
  * if they miss, or if the payer's shard rejects an attestation. Each attempt that is rejected has had no effect.
  *
- * <p>A key is scoped to the payer's account, so a retry whose payer's alias has changed finds its original by the claim of its transaction id.
+ * <p>A key is scoped to the payer's account, so a retry whose payer's alias has changed finds its original by the claim of its transaction id,
+ * or by its stored outcome if the original does not hold that id.
  */
 final class AliasResolution {
     /** Covers the barrier of a move, and a takeover during it. */
@@ -50,13 +46,15 @@ final class AliasResolution {
     private final CreateTransfer transfer;
     private final PartyAliases aliases;
     private final WriteCall call;
+    private final TransferCompletion completion;
     private Response.AliasAttestation payer = Response.AliasAttestation.NONE;
     private Response.AliasAttestation payee = Response.AliasAttestation.NONE;
     private @Nullable MachineResponse failure;
     private int pendingReadCount;
     private int rejectionCount;
 
-    AliasResolution(CreateTransfer transfer, WriteCall call) {
+    AliasResolution(CreateTransfer transfer, WriteCall call, TransferCompletion completion) {
+        this.completion = completion;
         this.transfer = transfer;
         this.call = call;
         aliases = transfer.attributes().aliases();
@@ -77,7 +75,9 @@ final class AliasResolution {
     private void readAlias(AliasHash alias, boolean isPayer, boolean confirmed) {
         call.submitRequest(new ResolveAlias(alias, confirmed, rejectionCount > 1), response -> {
             Response.AliasAttestation attestation = response instanceof Response.AliasAttestation result
-                            && (!isPayer || result.participantId() == getPayerParticipantId())
+                            && (isPayer
+                                    ? result.participantId() == getPayerParticipantId()
+                                    : isCreditorAgent(result.participantId()))
                     ? result
                     : Response.AliasAttestation.NONE;
             if (!attestation.isPresent() && !confirmed && !response.isProblem()) {
@@ -97,6 +97,12 @@ final class AliasResolution {
         });
     }
 
+    /** An alias at another participant than the one that a pacs.008 names counts as unknown. */
+    private boolean isCreditorAgent(int participantId) {
+        IsoData iso = transfer.attributes().iso();
+        return iso == null || iso.creditorAgentId() == 0 || iso.creditorAgentId() == participantId;
+    }
+
     /** Transaction ids are per participant. The caller fixes it, even the operator, because an alias can move to another one before a retry. */
     private int getPayerParticipantId() {
         return call.getPrincipal().participantId();
@@ -104,15 +110,15 @@ final class AliasResolution {
 
     private void onAliasesRead() {
         if (failure != null) {
-            call.sendResponse(failure);
+            completion.completeCall(failure);
         } else if (aliases.payer() != null && !payer.isPresent()) {
-            followClaim(
+            findOriginal(
                     true,
-                    () -> call.sendResponse(
+                    () -> completion.completeCall(
                             call.getPrincipal().isOperator() ? OPERATOR_PAYER_NOT_FOUND : PAYER_NOT_FOUND));
         } else if (payer.recentlyMoved()) {
             // This only keeps a retry from leaving a declined duplicate on the new account.
-            followClaim(false, this::submitTransfer);
+            findOriginal(false, this::submitTransfer);
         } else {
             submitTransfer();
         }
@@ -120,81 +126,67 @@ final class AliasResolution {
 
     /** An unknown payee is submitted too, because the request can be a retry. */
     private void submitTransfer() {
-        submitWith(payer, row -> !mayRetryOtherPayer(new TransferResponseRow(row)), response -> {
+        submitWith(payer, response -> {
             if (Problems.STALE_ALIAS.equals(response) && call.getAgeNanos() < TIMEOUT_NANOS) {
                 rejectionCount++;
                 resolveAliases();
-            } else if (response instanceof Response.Transfer declined && mayRetryOtherPayer(declined)) {
-                followClaim(declined.reason() == Reason.DUPLICATE_TRANSACTION, () -> call.sendResponse(declined));
-            } else if (response instanceof Response.Problem refusal && mayRetryOtherPayer(refusal)) {
-                followClaim(true, () -> call.sendResponse(refusal));
+            } else if (mayRetryOtherPayer(response)) {
+                findOriginal(true, () -> completion.completeCall(response));
             } else {
-                call.sendResponse(response);
+                completion.completeCall(response);
             }
         });
     }
 
-    private boolean mayRetryOtherPayer(TransferView result) {
+    /** The alias's present account can decline or refuse a retry of what its previous account has paid. A client repeats a request after a temporary error. */
+    private boolean mayRetryOtherPayer(MachineResponse result) {
         return aliases.payer() != null
-                && result.state() == TransferState.COMPENSATED
-                && (result.reason() == Reason.DUPLICATE_TRANSACTION
-                        || result.attributes().isUnclaimed());
+                && ((result instanceof Response.Transfer declined && TransferCompletion.hasEndedUnclaimed(declined))
+                        || (result instanceof Response.Problem refusal && !Problems.mayHaveMovedMoney(refusal)));
     }
 
-    /** The alias's present account can refuse a retry of what its previous account has paid. A client repeats a request after a temporary error. */
-    private boolean mayRetryOtherPayer(Response.Problem refusal) {
-        return aliases.payer() != null
-                && switch (refusal.code()) {
-                    case OVERLOADED, QUOTA_EXCEEDED, CAPACITY_EXCEEDED, NO_QUORUM, OUTCOME_UNKNOWN -> false;
-                    default -> true;
-                };
+    /** Answers a request whose payer's alias named another account in an earlier attempt. Otherwise it runs {@code alternative}. */
+    private void findOriginal(boolean confirmed, Runnable alternative) {
+        TransferOutcomes outcomes = completion.getOutcomes();
+        outcomes.createLookup(confirmed).findCurrentHolder(false, (claim, holder) -> {
+            Runnable findOutcome = () -> outcomes.findStoredOutcome(confirmed, call::sendResponse, alternative);
+            if (holder instanceof Response.Transfer original
+                    && original.payer() != payer.account()
+                    && Objects.equals(original.attributes().aliases().payer(), aliases.payer())) {
+                if (transfer.isRetryOf(original)) {
+                    submitRetry(original.payer(), findOutcome);
+                } else {
+                    outcomes.findStoredOutcome(
+                            confirmed, call::sendResponse, () -> submitRetry(original.payer(), alternative));
+                }
+            } else if (claim != null && holder instanceof Response.Problem lost && lost.awaitsRepair()) {
+                submitRetry(claim.account(), confirmed ? () -> call.sendResponse(lost) : alternative);
+            } else if (confirmed && holder.isProblem() && !Problems.isTransferNotFound(holder)) {
+                // A transfer may have started on the new account, so a refusal cannot promise that the request had no
+                // effect.
+                completion.completeCall(payer.isPresent() ? UNKNOWN_ORIGINAL : holder);
+            } else {
+                findOutcome.run();
+            }
+        });
     }
 
-    /**
-     * Submits the request as a retry to the account that holds its transaction id, if the payer's alias named that account before. Otherwise it
-     * runs {@code alternative}.
-     */
-    private void followClaim(boolean confirmed, Runnable alternative) {
-        int participantId = getPayerParticipantId();
-        new TransactionLookup(
-                        (read, callback) -> call.submitRequest(read, response -> callback.accept((Response) response)),
-                        participantId,
-                        null,
-                        transfer.packedKey().normalize(),
-                        confirmed)
-                .findTransfer(found -> {
-                    if (found instanceof Response.Transfer original
-                            && original.payer() != payer.account()
-                            && Objects.equals(original.attributes().aliases().payer(), aliases.payer())) {
-                        submitWith(
-                                Response.AliasAttestation.ofRetryOnly(original.payer(), participantId),
-                                _ -> true,
-                                response -> {
-                                    // The original's key has expired.
-                                    if (Problems.STALE_ALIAS.equals(response)) {
-                                        alternative.run();
-                                    } else {
-                                        call.sendResponse(response);
-                                    }
-                                });
-                    } else if (confirmed && found.isProblem() && !Problems.isTransferNotFound(found)) {
-                        // A transfer may have started on the new account, so a refusal cannot promise that the request
-                        // had no effect.
-                        call.sendResponse(
-                                payer.isPresent() && ((Response.Problem) found).code() != ErrorCode.INVALID_STATE
-                                        ? UNKNOWN_ORIGINAL
-                                        : found);
-                    } else {
-                        alternative.run();
-                    }
-                });
+    /** Starts no new transfer. It runs {@code alternative} if {@code account} has neither the request's key nor its missing debit. */
+    private void submitRetry(long account, Runnable alternative) {
+        submitWith(Response.AliasAttestation.ofRetryOnly(account, getPayerParticipantId()), response -> {
+            if (Problems.STALE_ALIAS.equals(response)) {
+                alternative.run();
+            } else {
+                completion.completeCall(response);
+            }
+        });
     }
 
-    private void submitWith(
-            Response.AliasAttestation submittedPayer,
-            Predicate<ResponseRow> isFinal,
-            Consumer<MachineResponse> callback) {
+    private void submitWith(Response.AliasAttestation submittedPayer, Consumer<MachineResponse> callback) {
         ClaimResolution.submitTransfer(
-                transfer.withResolvedAliases(new ResolvedAliases(submittedPayer, payee)), call, isFinal, callback);
+                transfer.withResolvedAliases(new ResolvedAliases(submittedPayer, payee)),
+                call,
+                completion::isFinal,
+                callback);
     }
 }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.runtime;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
@@ -16,7 +17,6 @@ import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.WriteCall;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,14 +38,15 @@ final class ClaimResolution {
     private final CreateTransfer request;
     private final PackedKey transactionId;
     private final WriteCall call;
-    private final Predicate<ResponseRow> isFinal;
+    private final Predicate<TransferView> isFinal;
     private final Consumer<MachineResponse> callback;
     private int replacementCount;
+    private long contentHash = ClaimTransaction.NO_CONTENT;
 
     private ClaimResolution(
             CreateTransfer request,
             WriteCall call,
-            Predicate<ResponseRow> isFinal,
+            Predicate<TransferView> isFinal,
             Consumer<MachineResponse> callback) {
         this.request = request;
         this.call = call;
@@ -54,14 +55,15 @@ final class ClaimResolution {
         transactionId = request.packedKey().normalize();
     }
 
-    /** Like {@link WriteCall#submitWrite}, for a transfer with or without a transaction id. */
+    /** Like {@link WriteCall#submitWrite}, for a transfer with or without a transaction id. A transfer that has ended unclaimed
+     * reaches {@code callback} only if it does not hold its id. */
     static void submitTransfer(
             CreateTransfer request,
             WriteCall call,
-            Predicate<ResponseRow> isFinal,
+            Predicate<TransferView> isFinal,
             Consumer<MachineResponse> callback) {
         if (!request.attributes().hasTransactionId()) {
-            call.submitWrite(request, isFinal, callback);
+            call.submitWrite(request, row -> isFinal.test(new TransferResponseRow(row)), callback);
             return;
         }
         new ClaimResolution(request, call, isFinal, callback).submitWrite(request);
@@ -82,7 +84,7 @@ final class ClaimResolution {
     }
 
     private void submitWrite(CreateTransfer write) {
-        call.submitWrite(write, row -> !needsClaim(new TransferResponseRow(row)) && isFinal.test(row), response -> {
+        call.submitWrite(write, row -> endsCall(new TransferResponseRow(row)), response -> {
             if (response.equals(TransactionIds.CLAIM_CHECK_REQUIRED)) {
                 findParticipant();
             } else if (response instanceof Response.Transfer transfer && needsClaim(transfer)) {
@@ -91,6 +93,10 @@ final class ClaimResolution {
                 callback.accept(response);
             }
         });
+    }
+
+    private boolean endsCall(TransferView result) {
+        return !needsClaim(result) && isFinal.test(result);
     }
 
     /** Tests the state first, which saves decoding the attributes. */
@@ -116,41 +122,61 @@ final class ClaimResolution {
 
     /** No transfer has started, so a problem ends the request as it is. */
     private void checkClaim(int participantId) {
-        submitClaim(participantId, ClaimTransaction.NOT_STARTED, ClaimTransaction.NO_VERSION, response -> {
-            if (!(response instanceof Response.Claim claim)) {
-                callback.accept(response);
-                return;
-            }
-            readHolder(claim, 0, holder -> {
-                if (exists(holder) || Problems.isTransferNotFound(holder)) {
-                    submitWrite(request.withClaimChecked(exists(holder)));
-                } else {
-                    callback.accept(holder);
-                }
-            });
-        });
+        submitClaim(
+                participantId,
+                ClaimTransaction.NOT_STARTED,
+                ClaimTransaction.NO_VERSION,
+                request.deadlineMillis(),
+                response -> {
+                    if (!(response instanceof Response.Claim claim)) {
+                        callback.accept(response);
+                        return;
+                    }
+                    readHolder(claim, 0, holder -> {
+                        if (exists(holder) || Problems.isTransferNotFound(holder)) {
+                            submitWrite(request.withClaimChecked(exists(holder)));
+                        } else {
+                            callback.accept(holder);
+                        }
+                    });
+                });
     }
 
     private void claimFor(Response.Transfer transfer, int replacedVersion) {
-        submitClaim(transfer.payerParticipantId(), transfer.getStartMillis(), replacedVersion, response -> {
-            switch (response) {
-                case Response.Claim claim
-                when claim.coversTransfer(transfer.payer(), transfer.getStartMillis()) ->
-                    reportOutcome(transfer, ResolveClaim.Outcome.GRANTED);
-                case Response.Claim claim ->
-                    // A saga in flight keeps every other transfer of its account from starting with that key.
-                    checkHolder(
-                            transfer,
-                            claim,
-                            0,
-                            claim.account() == transfer.payer()
-                                    && !transfer.state().isTerminal());
-                case Response.Problem problem
-                when problem.code() == ErrorCode.DEADLINE_PASSED ->
-                    reportOutcome(transfer, ResolveClaim.Outcome.UNCHANGED);
-                default -> callback.accept(UNRESOLVED);
-            }
-        });
+        // A transfer that has ended moves no money with its claim, and uses its id like any other.
+        long deadlineMillis = transfer.state().isTerminal() ? CreateTransfer.NO_DEADLINE : request.deadlineMillis();
+        submitClaim(
+                transfer.payerParticipantId(), transfer.getStartMillis(), replacedVersion, deadlineMillis, response -> {
+                    switch (response) {
+                        case Response.Claim claim
+                        when claim.coversTransfer(transfer.payer(), transfer.getStartMillis()) ->
+                            reportOutcome(transfer, ResolveClaim.Outcome.GRANTED);
+                        case Response.Claim claim ->
+                            // A saga in flight keeps every other transfer of its account from starting with that key.
+                            checkHolder(
+                                    transfer,
+                                    claim,
+                                    0,
+                                    claim.account() == transfer.payer()
+                                            && !transfer.state().isTerminal());
+                        case Response.Problem problem
+                        when problem.code() == ErrorCode.DEADLINE_PASSED -> claimAfterExpiry(transfer);
+                        case Response.MessageOutcome _ -> reportOutcome(transfer, ResolveClaim.Outcome.DUPLICATE);
+                        default -> callback.accept(UNRESOLVED);
+                    }
+                });
+    }
+
+    private void claimAfterExpiry(Response.Transfer transfer) {
+        call.submitRequest(
+                new ResolveClaim(transfer.id(), ResolveClaim.Outcome.UNCHANGED, TransferState.TERMINAL_MASK),
+                response -> {
+                    if (response instanceof Response.Transfer ended && needsClaim(ended)) {
+                        claimFor(ended, ClaimTransaction.NO_VERSION);
+                    } else {
+                        callback.accept(response.isProblem() ? UNRESOLVED : response);
+                    }
+                });
     }
 
     private void checkHolder(
@@ -166,7 +192,7 @@ final class ClaimResolution {
                 replacementCount++;
                 claimFor(transfer, claim.version());
             } else {
-                checkHolder(transfer, claim, claim.anchorMillis() + TransactionIds.WINDOW_AFTER_MILLIS + 1, true);
+                checkHolder(transfer, claim, claim.getWindowEndMillis(), true);
             }
         });
     }
@@ -178,26 +204,53 @@ final class ClaimResolution {
 
     private void reportOutcome(Response.Transfer transfer, ResolveClaim.Outcome outcome) {
         if (transfer.state().isTerminal()) {
-            callback.accept(transfer);
+            answerWith(transfer, outcome);
             return;
         }
         call.submitRequest(
                 new ResolveClaim(
                         transfer.id(), outcome, request.getAnsweredStateMask() & ~TransferState.CLAIM_OVERDUE_BIT),
-                response -> callback.accept(response.isProblem() ? UNRESOLVED : response));
+                response -> answerWith(response.isProblem() ? UNRESOLVED : response, outcome));
+    }
+
+    private void answerWith(MachineResponse result, ResolveClaim.Outcome outcome) {
+        if (outcome != ResolveClaim.Outcome.DUPLICATE
+                && result instanceof Response.Transfer holder
+                && holder.state().isTerminal()
+                && needsClaim(holder)) {
+            call.sendResponse(holder);
+        } else {
+            callback.accept(result);
+        }
     }
 
     private void submitClaim(
-            int participantId, long anchorMillis, int replacedVersion, Consumer<MachineResponse> claimCallback) {
-        call.submitRequest(
-                new ClaimTransaction(
-                        participantId,
-                        transactionId,
-                        request.account(),
-                        anchorMillis,
-                        replacedVersion,
-                        request.deadlineMillis()),
-                claimCallback);
+            int participantId,
+            long anchorMillis,
+            int replacedVersion,
+            long deadlineMillis,
+            Consumer<MachineResponse> claimCallback) {
+        IsoData iso = request.attributes().iso();
+        var claim = new ClaimTransaction(
+                participantId,
+                transactionId,
+                request.account(),
+                anchorMillis,
+                replacedVersion,
+                deadlineMillis,
+                contentHash, iso == null ? 0 : iso.creationMillis());
+        call.submitRequest(claim, response -> {
+            if (!response.equals(TransactionIds.CONTENT_HASH_REQUIRED)) {
+                claimCallback.accept(response);
+            } else if (iso != null && iso.detailsHash() == IsoData.NO_DETAILS_HASH) {
+                // The gateway has not seen the finalization of level 6 yet, so the request would not match its own
+                // rejection.
+                claimCallback.accept(UNRESOLVED);
+            } else {
+                contentHash = request.toMessageKey(participantId).contentHash();
+                submitClaim(participantId, anchorMillis, replacedVersion, deadlineMillis, claimCallback);
+            }
+        });
     }
 
     private void readHolder(Response.Claim claim, long minLogTimeMillis, Consumer<Response> holderCallback) {

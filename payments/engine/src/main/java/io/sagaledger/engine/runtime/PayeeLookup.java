@@ -77,10 +77,11 @@ enum PayeeLookup implements WriteLookup {
     @Override
     public void resolveWrite(MachineRequest write, WriteCall call) {
         var transfer = (CreateTransfer) write;
+        var completion = new TransferCompletion(transfer, call);
         if (transfer.needsResolution()) {
-            new AliasResolution(transfer, call).resolveAliases();
+            new AliasResolution(transfer, call, completion).resolveAliases();
         } else {
-            ClaimResolution.submitTransfer(transfer, call, _ -> true, call::sendResponse);
+            ClaimResolution.submitTransfer(transfer, call, completion::isFinal, completion::completeCall);
         }
     }
 }

@@ -309,6 +309,11 @@ public final class SagaTable {
         }
     }
 
+    /** Stores the details of a saga in flight. {@link #storeSaga} detects only a change of their size. */
+    public void updateDetails(Saga saga) {
+        replaceDetails(saga, rows.get(saga.slot));
+    }
+
     /** Counts the entry of {@code transfer} into its state. */
     public void countTransfer(TransferRecord transfer) {
         context.getStateHash()

@@ -2,6 +2,7 @@ package io.sagaledger.iso20022.read;
 
 import io.sagaledger.iso20022.AccountId;
 import io.sagaledger.iso20022.Amount;
+import io.sagaledger.iso20022.CreditTransfer;
 import io.sagaledger.iso20022.CurrencyExponents;
 import io.sagaledger.iso20022.ReasonCodes;
 import io.sagaledger.iso20022.StatusReason;
@@ -97,6 +98,21 @@ final class FieldReaders {
                     ReasonCodes.INVALID_BIC, "is not a valid BIC: " + exception.getMessage());
         }
         return bic.length() == SHORT_BIC_LENGTH ? bic + "XXX" : bic;
+    }
+
+    /** Like {@link #findBic}, but tells an agent that is identified otherwise from one that is empty or {@code NOTPROVIDED}. */
+    static @Nullable String findCreditorAgent(XmlElement agent) {
+        String bic = findBic(agent);
+        return bic == null && hasIdentification(agent) ? CreditTransfer.AGENT_WITHOUT_BIC : bic;
+    }
+
+    private static boolean hasIdentification(XmlElement element) {
+        for (XmlElement child = element.firstChild; child != null; child = child.nextSibling) {
+            if (hasIdentification(child)) {
+                return true;
+            }
+        }
+        return !element.text.isBlank() && !element.text.trim().equals("NOTPROVIDED");
     }
 
     /** {@code reasonCode} is that of a missing or invalid account. */

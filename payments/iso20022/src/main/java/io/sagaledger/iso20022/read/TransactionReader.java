@@ -99,7 +99,7 @@ final class TransactionReader {
                 FieldReaders.readAmount(element.getChild("IntrBkSttlmAmt")),
                 FieldReaders.readAccount(element, "DbtrAcct", ReasonCodes.INVALID_DEBTOR_ACCOUNT),
                 FieldReaders.readAccount(element, "CdtrAcct", ReasonCodes.INVALID_CREDITOR_ACCOUNT),
-                FieldReaders.findBic(element.getChild("CdtrAgt")),
+                FieldReaders.findCreditorAgent(element.getChild("CdtrAgt")),
                 detailsEncoder.encodeDetails(element, groupPaymentType, version.number()));
     }
 

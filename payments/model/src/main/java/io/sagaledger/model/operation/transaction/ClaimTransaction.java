@@ -27,6 +27,7 @@ import java.util.Objects;
  * @param deadlineMillis that of the transfer's request; no claim is stored from then on
  * @param contentHash that of the request's {@link MessageKey}, or {@link #NO_CONTENT}. An id with stored outcomes answers a claim without it with
  *     {@code TransactionIds.CONTENT_HASH_REQUIRED}, and one whose message has an outcome with that.
+ * @param creationMillis selects the request's {@link MessageKey#toTimedKey timed key}, whose outcome counts too; only with a {@code contentHash}
  */
 public record ClaimTransaction(
         int participantId,
@@ -35,7 +36,8 @@ public record ClaimTransaction(
         long anchorMillis,
         int replacedVersion,
         long deadlineMillis,
-        long contentHash)
+        long contentHash,
+        long creationMillis)
         implements Request.ForTransaction, RowOperation {
     /** The claim is anchored at its own log time, and its shard sends a grant to that of the account. */
     public static final long NOT_STARTED = 0;
@@ -72,7 +74,7 @@ public record ClaimTransaction(
             long anchorMillis,
             int replacedVersion,
             long deadlineMillis) {
-        this(participantId, transactionId, account, anchorMillis, replacedVersion, deadlineMillis, NO_CONTENT);
+        this(participantId, transactionId, account, anchorMillis, replacedVersion, deadlineMillis, NO_CONTENT, 0);
     }
 
     public boolean hasStartedTransfer() {
@@ -82,6 +84,7 @@ public record ClaimTransaction(
     public ClaimTransaction {
         // The row uses 0 for no deadline, and 1 has passed as well.
         deadlineMillis = Math.max(1, deadlineMillis);
+        creationMillis = contentHash == NO_CONTENT ? 0 : creationMillis;
     }
 
     @Override
@@ -106,6 +109,7 @@ public record ClaimTransaction(
                 tail.writeString(Objects.requireNonNullElse(text, ""));
                 if (contentHash != NO_CONTENT) {
                     tail.writeLong(contentHash);
+                    tail.writeSignedVarLong(creationMillis);
                 }
             });
         }
@@ -120,6 +124,7 @@ public record ClaimTransaction(
                 row.get(ANCHOR_MILLIS),
                 row.getInt(REPLACED_VERSION),
                 row.get(DEADLINE_MILLIS) == 0 ? CreateTransfer.NO_DEADLINE : row.get(DEADLINE_MILLIS),
-                tail.hasRemaining() ? tail.readLong() : NO_CONTENT);
+                tail.hasRemaining() ? tail.readLong() : NO_CONTENT,
+                tail.hasRemaining() ? tail.readSignedVarLong() : 0);
     }
 }

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.transaction;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.PackedKey;
@@ -15,6 +16,12 @@ public record MessageKey(int participantId, PackedKey id, long contentHash) {
 
     public MessageKey toMarkerKey() {
         return new MessageKey(participantId, id, MARKER_HASH);
+    }
+
+    /** Returns the key of only those copies that have the creation time {@code creationMillis}. */
+    public MessageKey toTimedKey(long creationMillis) {
+        return new MessageKey(
+                participantId, id, Hashing.komihash5_0().hashLongLongToLong(contentHash, creationMillis) >>> 1);
     }
 
     public void writeTo(ByteWriter writer) {

@@ -1,5 +1,7 @@
 package io.sagaledger.model.operation.transfer;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
@@ -9,6 +11,7 @@ import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.AttestationRow;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.ResolvedAliases;
 import io.sagaledger.model.Response;
@@ -31,6 +34,7 @@ import io.sagaledger.model.api.RowDecoder;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.model.operation.transaction.MessageKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.RequestRow;
@@ -152,6 +156,20 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
             long deadlineMillis) {
         static final Options NONE =
                 new Options(null, null, null, TransferAttributes.NONE, Response.Attestation.NONE, NO_DEADLINE);
+
+        /** The resolution consumes the agent, which release 0.5.0 cannot decode. */
+        private Options withoutCreditorAgent() {
+            IsoData iso = attributes.iso();
+            return iso == null
+                    ? this
+                    : new Options(
+                            keyText,
+                            reference,
+                            currency,
+                            attributes.withIso(iso.withCreditorAgent(0)),
+                            payeeHint,
+                            deadlineMillis);
+        }
 
         private int getFlags() {
             return (keyText == null ? 0 : KEY_TEXT_FLAG)
@@ -324,7 +342,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         copy.set(PAYEE, payee() != 0 ? payee() : resolved.payee().account());
         copy.set(FLAGS, record.get(FLAGS) | RESOLVED_FLAG);
         copy.writeTail(tail -> {
-            tail.writeRaw(record.getTail(), 0, record.getTail().length);
+            getOptions().withoutCreditorAgent().writeTo(tail);
             resolved.writeTo(tail);
         });
         return new CreateTransfer(copy);
@@ -537,19 +555,46 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
         return !fields.isAlternativeSelected(Field.WAIT, "terminal", "accepted");
     }
 
+    /** The only test for a retry, in every format. The caller has matched the key or the transaction id. */
     @Override
     public boolean isRetryOf(Response.Transfer original) {
+        IsoData iso = attributes().iso();
+        IsoData originalIso = original.attributes().iso();
         return original.kind() == (hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
                 && original.attributes().group() == null
                 && attributes().aliases().equals(original.attributes().aliases())
+                && (attributes().aliases().payer() != null || account() == original.payer())
                 && (attributes().aliases().payee() != null || payee() == original.payee())
                 && amount() == original.amount()
-                && computeDeadlineMillis(original.getStartMillis()) == original.deadlineMillis()
+                // The timeout and the deadline of a pacs.008 are not part of the message.
+                && (iso != null || computeDeadlineMillis(original.getStartMillis()) == original.deadlineMillis())
+                && (iso == null || originalIso == null || iso.isSamePayment(originalIso))
                 && attributes().hasTransactionId() == original.attributes().hasTransactionId()
                 && Objects.equals(reference(), original.reference())
                 && (currency() == null || original.currency().equals(currency()))
                 && attributes().metadata().equals(original.metadata())
                 && attributes().voidable() == original.attributes().voidable();
+    }
+
+    /** Returns a key that is equal for this transfer and all its retries, before and after the resolution. Its hash is part of the storage format. */
+    public MessageKey toMessageKey(int participantId) {
+        PartyAliases aliases = attributes().aliases();
+        HashStream64 hash = Hashing.komihash5_0().hashStream();
+        putParty(aliases.payer(), account(), hash);
+        putParty(aliases.payee(), payee(), hash);
+        hash.putLong(amount()).putString(Objects.requireNonNullElse(reference(), ""));
+        IsoData iso = attributes().iso();
+        if (iso != null) {
+            hash.putString(String.valueOf(currency()))
+                    .putString(String.valueOf(iso.uetr()))
+                    .putLong(iso.detailsHash());
+        }
+        // A positive hash is none of the reserved ones.
+        return new MessageKey(participantId, packedKey().normalize(), (hash.getAsLong() >>> 1) | 1);
+    }
+
+    private static void putParty(@Nullable AliasHash alias, long account, HashStream64 hash) {
+        hash.putLong(alias == null ? 0 : alias.highBits()).putLong(alias == null ? account : alias.lowBits());
     }
 
     @Override
