@@ -6,6 +6,7 @@ import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.table.EarlyRejections;
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
@@ -88,7 +89,7 @@ class MessageOutcomeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rejectsOnlyTheCopiesOfAnEarlyMessageThatHaveItsCreationTime(boolean isCorrected) {
-        CreateTransfer early = createPayment(PAYER, ISO.withCreationMillis(5_000));
+        CreateTransfer early = createEarlyPayment(ISO);
         createOutcomes(early)
                 .rejectEarlyRequest(VIOLATION, response -> assertThat(response).isEqualTo(VIOLATION));
         advanceLogs(Duration.ofHours(2));
@@ -100,6 +101,42 @@ class MessageOutcomeTest {
             assertThat(List.of(send(early), send(early))).containsOnly(VIOLATION);
         }
         cluster.assertBalances(PAYEE, isCorrected ? AMOUNT : 0, 0);
+    }
+
+    @Test
+    void keepsTheRejectionOfAnEarlyMessageUntilItsValidityEnds() {
+        CreateTransfer early = createEarlyPayment(ISO);
+        createOutcomes(early)
+                .rejectEarlyRequest(VIOLATION, response -> assertThat(response).isEqualTo(VIOLATION));
+
+        advanceLogs(Duration.ofHours(50));
+
+        assertThat(send(early))
+                .isInstanceOfSatisfying(
+                        Response.Problem.class,
+                        problem -> assertThat(problem.field()).isEqualTo("CreDtTm"));
+        cluster.assertBalances(PAYEE, 0, 0);
+    }
+
+    @Test
+    void rejectsNoMoreEarlyMessagesThanItCanKeep() {
+        List<Response> responses = new ArrayList<>();
+        for (int index = 0; index <= EarlyRejections.MAX_COUNT_PER_PARTICIPANT; index++) {
+            createOutcomes(createEarlyPayment(ISO.withDetailsHash(index + 1)))
+                    .rejectEarlyRequest(VIOLATION, responses::add);
+        }
+        assertProblem(responses.removeLast(), ErrorCode.CAPACITY_EXCEEDED);
+        advanceLogs(Duration.ofHours(61));
+        createOutcomes(createEarlyPayment(ISO)).rejectEarlyRequest(VIOLATION, responses::add);
+
+        assertThat(responses).containsOnly(VIOLATION);
+    }
+
+    private CreateTransfer createEarlyPayment(IsoData iso) {
+        return createPayment(
+                PAYER,
+                iso.withCreationMillis(
+                        cluster.getTimeMillis() + Duration.ofHours(48).toMillis()));
     }
 
     @Test
@@ -147,10 +184,10 @@ class MessageOutcomeTest {
     }
 
     @Test
-    void answersWithAnUnknownOutcomeIfTheRejectionIsNotStored() {
+    void answersWithATemporaryErrorIfTheRejectionIsNotStored() {
         TestWorker worker = start(createPayment(PAYER, ISO).withDeadline(1)).executeRequest(CreateTransfer.class);
 
-        assertProblem(worker.refuseRequest(StoreMessageOutcome.class).awaitResponse(), ErrorCode.OUTCOME_UNKNOWN);
+        assertProblem(worker.refuseRequest(StoreMessageOutcome.class).awaitResponse(), ErrorCode.OVERLOADED);
     }
 
     @Test

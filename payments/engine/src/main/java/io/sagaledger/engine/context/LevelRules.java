@@ -332,6 +332,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_5);
     }
 
+    /** Returns whether a snapshot has the rejections of messages whose creation time was too far ahead. */
+    public boolean keepsEarlyRejections() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether the grant of a claim covers only the transfers of the claim's participant. */
     public boolean bindsGrantsToParticipants() {
         return isAtLeast(LEVEL_6);

@@ -5,7 +5,9 @@ import io.sagaledger.engine.history.ClaimRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.MessageOutcomeRecord;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
+import io.sagaledger.model.ReplayGuard;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transaction.GetMessageOutcome;
@@ -16,6 +18,7 @@ import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** Stores at most one outcome per message, for as long as a claim lasts. The owner's key check orders an outcome against the claims of its id. */
 final class MessageOutcomes implements KeyScope {
     private static final Response.MessageOutcome MARKER = new Response.MessageOutcome(null, null, 0, 0);
+
+    private static final Response.MessageOutcome EARLY_REJECTION =
+            Response.MessageOutcome.ofRejection(Response.Problem.ofInvalidField(
+                    "CreDtTm", "a copy of this message was rejected when its CreDtTm was too far ahead"));
+
+    private static final Response.Problem TOO_MANY_EARLY_REJECTIONS = new Response.Problem(
+            ErrorCode.CAPACITY_EXCEEDED,
+            "CreDtTm is too far ahead, and the shard cannot store the rejection of another such message. Correct that time.");
 
     private final MachineState state;
     private final HistoryAppender history;
@@ -38,11 +49,31 @@ final class MessageOutcomes implements KeyScope {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
+        if (request.blocksClaims() && request.outcome().creationMillis() != 0 && !tryKeepEarlyRejection(request)) {
+            return new ApplyResult.Ready(TOO_MANY_EARLY_REJECTIONS);
+        }
         appendOutcome(request.key(), request.outcome());
         if (request.blocksClaims()) {
             appendOutcome(request.key().toMarkerKey(), MARKER);
         }
         return new ApplyResult.Ready(request.outcome());
+    }
+
+    private boolean tryKeepEarlyRejection(StoreMessageOutcome request) {
+        MessageKey key = request.key();
+        return state.claimGrants.earlyRejections.tryAddRejection(
+                key.participantId(),
+                hashKey(key),
+                hashKey(key.toMarkerKey()),
+                request.outcome().creationMillis()
+                        + ReplayGuard.getTolerance(Integer.MAX_VALUE).toMillis(),
+                state.context.getTimeMillis());
+    }
+
+    /** Returns false if the id whose claims have {@code claimKeyHash} is not marked as having outcomes. */
+    boolean mayBeMarked(long claimKeyHash, LongPredicate mightContain) {
+        long markerHash = hashKey(claimKeyHash, MessageKey.MARKER_HASH);
+        return mightContain.test(markerHash) || state.claimGrants.earlyRejections.containsKey(markerHash);
     }
 
     /** The caller has passed {@code CapacityGuard.checkHistory}. */
@@ -93,6 +124,10 @@ final class MessageOutcomes implements KeyScope {
                     ? stored.outcome()
                     : null;
         };
+        if (state.claimGrants.earlyRejections.containsKey(keyHash)) {
+            return reader -> Objects.requireNonNullElse(
+                    reader.findNewestUnexpired(keyHash, cutoffMillis, mapper), EARLY_REJECTION);
+        }
         return creationMillis == 0
                 ? reader -> reader.findNewestUnexpired(keyHash, cutoffMillis, mapper)
                 : reader -> reader.findNewest(keyHash, cutoffMillis, mapper);

@@ -87,7 +87,7 @@ final class TransactionClaims implements KeyScope {
     @Override
     public KeyUsage checkKey(long keyHash, Request write, LongPredicate mightContain) {
         var request = (ClaimTransaction) write;
-        boolean mayHaveOutcomes = mightContain.test(MessageOutcomes.hashKey(keyHash, MessageKey.MARKER_HASH));
+        boolean mayHaveOutcomes = outcomes.mayBeMarked(keyHash, mightContain);
         if (!mayHaveOutcomes && !mightContain.test(keyHash)) {
             return KeyUsage.Known.UNUSED;
         }

@@ -238,7 +238,8 @@ final class ClaimResolution {
                 anchorMillis,
                 replacedVersion,
                 deadlineMillis,
-                contentHash, iso == null ? 0 : iso.creationMillis());
+                contentHash,
+                iso == null ? 0 : iso.creationMillis());
         call.submitRequest(claim, response -> {
             if (!response.equals(TransactionIds.CONTENT_HASH_REQUIRED)) {
                 claimCallback.accept(response);

@@ -34,6 +34,9 @@ public final class ClaimGrants {
     /** The grants that this replica has proposed as the owner, and not applied. They are not replicated state. */
     private final Map<TransferKey, Long> proposedAnchors = new HashMap<>();
 
+    /** They withhold grants. */
+    public final EarlyRejections earlyRejections = new EarlyRejections();
+
     private long duplicateCount;
     private long overdueCount;
 
@@ -122,6 +125,9 @@ public final class ClaimGrants {
             writer.writeLong(key.fingerprint());
             writer.writeVarLong(anchorMillis);
         });
+        if (context.getRules().keepsEarlyRejections()) {
+            earlyRejections.writeTo(writer);
+        }
     }
 
     public void restore(ByteReader reader) {
@@ -130,6 +136,9 @@ public final class ClaimGrants {
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             earlyAnchors.put(
                     new TransferKey(reader.readVarLong(), reader.readLong(), reader.readLong()), reader.readVarLong());
+        }
+        if (context.getRules().keepsEarlyRejections()) {
+            earlyRejections.restore(reader);
         }
     }
 }

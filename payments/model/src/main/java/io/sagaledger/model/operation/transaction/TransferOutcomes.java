@@ -39,7 +39,9 @@ public record TransferOutcomes(
 
     /** Like {@link #rejectRequest}, for a message whose creation time is too far ahead. The sender may correct that time. */
     public void rejectEarlyRequest(Response.Problem rejection, Consumer<Response> callback) {
-        storeOutcome(createTimedKey(), Response.MessageOutcome.ofRejection(rejection), rejection, callback);
+        long creationMillis = Objects.requireNonNull(request.attributes().iso()).creationMillis();
+        storeOutcome(
+                createTimedKey(), new Response.MessageOutcome(rejection, null, 0, creationMillis), rejection, callback);
     }
 
     /** Like {@link #rejectRequest}, for a transfer that has ended without the claim of its id. */
@@ -83,9 +85,12 @@ public record TransferOutcomes(
         submitter.accept(new StoreMessageOutcome(key, outcome, true), response -> {
             if (response instanceof Response.MessageOutcome stored && !stored.equals(outcome)) {
                 answerWithOutcome(stored, callback);
-            } else if (response instanceof Response.Problem problem) {
+            } else if (response instanceof Response.Problem problem && iso != null) {
                 findOriginal(
-                        callback, () -> callback.accept(iso == null && isUnsupported(problem) ? result : UNDECIDED));
+                        callback, () -> callback.accept(Problems.mayHaveMovedMoney(problem) ? problem : UNDECIDED));
+            } else if (response.isProblem() && !isUnsupported(response)) {
+                // The duplicate is stored, so the problem must not say that the request had no effect.
+                findOriginal(callback, () -> callback.accept(UNDECIDED));
             } else {
                 findOriginal(callback, () -> callback.accept(result));
             }
