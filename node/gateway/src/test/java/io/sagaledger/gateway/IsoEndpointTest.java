@@ -100,6 +100,17 @@ class IsoEndpointTest extends GatewayTestBase {
         assertThat(response.body()).contains("<TxSts>PDNG<", "ED06", error.getApiName() + ": &lt;&amp;&gt;");
     }
 
+    @Test
+    void reportsAMissingDebitAsPending() throws Exception {
+        backend.override =
+                request -> request instanceof CreateTransfer ? Response.Problem.ofMissingDebit("lost") : null;
+
+        HttpResponse<String> response = sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, formatMessage(1)));
+
+        assertThat(response.headers().firstValue("Retry-After")).isPresent();
+        assertThat(response.body()).contains("<TxSts>PDNG<", "ED06", "invalid_state: lost");
+    }
+
     @ParameterizedTest
     @CsvSource({"24, 11, true", "96, 11, true", "24, 25, false", "96, 25, false", "96, -13, false", "1, 2, false"})
     void submitsAMessageOnlyWithinAValidityThatALongerKeyPeriodDoesNotExtend(

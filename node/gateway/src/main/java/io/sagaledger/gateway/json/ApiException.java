@@ -16,9 +16,15 @@ public final class ApiException extends RuntimeException implements Result {
     private final int status;
     private final String code;
     private final @Nullable String field;
+    private final boolean awaitsRepair;
 
     private ApiException(int status, String code, String detail, @Nullable String field) {
+        this(status, code, detail, field, false);
+    }
+
+    private ApiException(int status, String code, String detail, @Nullable String field, boolean awaitsRepair) {
         super(detail, null, false, false);
+        this.awaitsRepair = awaitsRepair;
         this.status = status;
         this.code = code;
         this.field = field;
@@ -34,7 +40,8 @@ public final class ApiException extends RuntimeException implements Result {
 
     public static ApiException of(Response.Problem problem) {
         ErrorCode code = problem.code();
-        return new ApiException(code.getHttpStatus(), code.getApiName(), problem.detail(), problem.field());
+        return new ApiException(
+                code.getHttpStatus(), code.getApiName(), problem.detail(), problem.field(), problem.awaitsRepair());
     }
 
     /** Returns a 400 whose detail is {@code field} followed by {@code violation}. */
@@ -66,7 +73,7 @@ public final class ApiException extends RuntimeException implements Result {
                 .filter(candidate -> candidate.getApiName().equals(code))
                 .findFirst()
                 .orElse(ErrorCode.OUTCOME_UNKNOWN);
-        return new Response.Problem(errorCode, String.valueOf(getMessage()), field, false);
+        return new Response.Problem(errorCode, String.valueOf(getMessage()), field, false, null, awaitsRepair);
     }
 
     @Override
