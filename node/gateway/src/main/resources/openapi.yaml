@@ -859,8 +859,8 @@ paths:
       tags: [operator]
       summary: Sign a participant off or on (the participant itself, or the operator)
       description: >-
-        While it is signed off, a new transfer, refund or leg to its accounts ends with the reason payee_declined and the
-        code AB08. Payments that already wait for it keep their deadline.
+        While it is signed off, a new transfer, refund or leg from another participant to its accounts ends with the
+        reason payee_declined and the code AB08. Payments that already wait for it keep their deadline.
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
         - $ref: '#/components/parameters/UpdateKey'

@@ -18,6 +18,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +110,27 @@ class DeliveryTest {
         cluster.changeSettings(new PutAvailability("receiver", true));
         assertThat(sendPayment("next").state())
                 .isEqualTo(approvesCredits ? TransferState.APPROVING : TransferState.COMPLETED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void continuesAPaymentBetweenTheAccountsOfASignedOffBank(boolean approvesCredits, boolean sameShard) {
+        long ownPayer = TestCluster.findAccountId(0, 500);
+        cluster.createAccount(ownPayer, "receiver", 100);
+        cluster.changeSettings(NO_CHANGE.withDelivery(new Delivery.Change(true, null, approvesCredits, null)));
+        cluster.changeSettings(new PutAvailability("receiver", false));
+
+        Response.Transfer transfer = cluster.runSaga(new CreateTransfer(
+                ownPayer,
+                "key",
+                sameShard ? SAME_SHARD_PAYEE : PAYEE,
+                100,
+                TestCluster.TIMEOUT_MILLIS,
+                null,
+                false,
+                true));
+
+        assertThat(transfer.state()).isEqualTo(approvesCredits ? TransferState.APPROVING : TransferState.COMPLETED);
     }
 
     @Test

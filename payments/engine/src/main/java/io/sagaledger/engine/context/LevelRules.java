@@ -297,6 +297,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a signed-off participant may pay between its own accounts. */
+    public boolean exemptsOwnPaymentsFromSignOff() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether the notices for a credit endpoint also have a share of the heap for all payers together. */
     public boolean boundsCreditEndpointNotices() {
         return isAtLeast(LEVEL_6);

@@ -37,7 +37,7 @@ public final class ApproveStep implements EndpointAction, Compensation {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        if (role == ApprovalRole.PAYEE && context.settings().isSignedOff(saga.getPayeeParticipantId())) {
+        if (role == ApprovalRole.PAYEE && isBlockedBySignOff(saga, context)) {
             return declineAsOffline(saga);
         }
         if (!hasEndpoint(saga, context)) {
@@ -50,6 +50,12 @@ public final class ApproveStep implements EndpointAction, Compensation {
         }
         saga.markApprovalRequested(role);
         return StepResult.Progress.WAITING;
+    }
+
+    private static boolean isBlockedBySignOff(Saga saga, StepContext context) {
+        return context.settings().isSignedOff(saga.getPayeeParticipantId())
+                && !(saga.getPayerParticipantId() == saga.getPayeeParticipantId()
+                        && context.machine().getRules().exemptsOwnPaymentsFromSignOff());
     }
 
     /** Returns the verdict that the owner of {@code epoch} gives for a payee's participant that is offline. */
