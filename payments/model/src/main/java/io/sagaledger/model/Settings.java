@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -317,6 +319,21 @@ public record Settings(
             result = result.withParticipant(participant);
         }
         return result;
+    }
+
+    /** Replaces all participants. It builds each index at once, because adding an entry copies a path of its tree. */
+    Settings withOnlyParticipants(SortedMap<String, Participant> byName) {
+        SortedMap<Integer, Participant> byId = new TreeMap<>();
+        SortedMap<Long, IdRange> ranges = new TreeMap<>();
+        for (Participant participant : byName.values()) {
+            byId.put(participant.id(), participant);
+            participant.controls().idRanges().forEach(range -> ranges.put(range.from(), range));
+        }
+        return copyWith(copy -> {
+            copy.participants = TreePMap.fromSortedMap(byName);
+            copy.participantsById = TreePMap.fromSortedMap(byId);
+            copy.idRanges = TreePMap.fromSortedMap(ranges);
+        });
     }
 
     public Settings withTokens(Map<String, Principal> newTokens) {

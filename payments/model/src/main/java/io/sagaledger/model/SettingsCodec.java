@@ -8,6 +8,7 @@ import io.sagaledger.model.Settings.Participant;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -73,9 +74,13 @@ final class SettingsCodec {
     }
 
     static Settings readSettings(ByteReader reader) {
+        long version = reader.readVarLong();
+        SortedMap<String, Participant> participants = new TreeMap<>();
+        reader.readMap(Participant::readFrom)
+                .values()
+                .forEach(participant -> participants.put(participant.name(), participant));
         Settings settings = Settings.EMPTY
-                .withVersion(reader.readVarLong())
-                .withParticipants(reader.readMap(Participant::readFrom))
+                .withVersion(version)
                 .withTokens(reader.readMap(Principal::readFrom))
                 .withFees(reader.readMap(FeeSchedule::readFrom))
                 .withProperties(reader.readMap(ByteReader::readString))
@@ -85,26 +90,25 @@ final class SettingsCodec {
             settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
         }
         if ((levelAndFlags & HAS_PREVIOUS_SECRETS) != 0) {
-            settings = applyValues(
-                    settings,
+            applyValues(
+                    participants,
                     reader.readMap(source -> source.readList(ByteReader::readString)),
                     (participant, secrets) -> participant.withSigningSecrets(participant.signingSecret(), secrets));
         }
         if ((levelAndFlags & HAS_CREDIT_APPROVAL_URLS) != 0) {
-            settings =
-                    applyValues(settings, reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
+            applyValues(participants, reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
         }
         if ((levelAndFlags & HAS_ACCOUNT_RULES) != 0) {
-            settings = applyValues(settings, reader.readMap(ParticipantControls::readFrom), Participant::withControls)
-                    .withRegisteredCurrencies(reader.readList(ByteReader::readString));
+            applyValues(participants, reader.readMap(ParticipantControls::readFrom), Participant::withControls);
+            settings = settings.withRegisteredCurrencies(reader.readList(ByteReader::readString));
         }
         if ((levelAndFlags & HAS_DELIVERIES) != 0) {
-            settings = applyValues(settings, reader.readMap(Delivery::readFrom), Participant::withDelivery);
+            applyValues(participants, reader.readMap(Delivery::readFrom), Participant::withDelivery);
         }
         if ((levelAndFlags & HAS_CAPS) != 0) {
             settings = settings.withCaps(NetDebitCap.readCaps(reader));
         }
-        return settings.withFeatureLevel((int) levelAndFlags);
+        return settings.withOnlyParticipants(participants).withFeatureLevel((int) levelAndFlags);
     }
 
     private static void writeString(String value, ByteWriter writer) {
@@ -124,17 +128,17 @@ final class SettingsCodec {
         return valuesByName;
     }
 
-    private static <V> Settings applyValues(
-            Settings settings, Map<String, V> valuesByName, BiFunction<Participant, V, Participant> setter) {
-        Settings result = settings;
+    private static <V> void applyValues(
+            Map<String, Participant> participants,
+            Map<String, V> valuesByName,
+            BiFunction<Participant, V, Participant> setter) {
         for (var entry : valuesByName.entrySet()) {
-            Participant participant = settings.participants().get(entry.getKey());
+            Participant participant = participants.get(entry.getKey());
             if (participant == null) {
                 throw new MalformedDataException(
                         "participant=%s has a setting but does not exist".formatted(entry.getKey()));
             }
-            result = result.withParticipant(setter.apply(participant, entry.getValue()));
+            participants.put(entry.getKey(), setter.apply(participant, entry.getValue()));
         }
-        return result;
     }
 }

@@ -20,22 +20,29 @@ public final class SettingsCache {
     private record Transition(@Nullable Settings previous, Request.@Nullable SettingsWrite write, Settings result) {}
 
     private final @Nullable Transition[] transitionsByVersion = new Transition[CAPACITY];
+
+    /** Guards the next two fields. A long decoding must not block {@link #applyWrite}. */
+    private final Object decodingLock = new Object();
+
     private byte[] lastEncoding = new byte[0];
     private @Nullable Settings lastDecoded;
 
     private SettingsCache() {}
 
     /** Like {@link Settings#readFrom}. All shards get the same bytes at about the same time, which only the first decodes. */
-    public synchronized Settings readSettings(ByteReader reader) {
-        int start = reader.getPosition();
-        int end = start + Math.min(lastEncoding.length, reader.getRemaining());
-        if (lastDecoded != null && Arrays.equals(lastEncoding, 0, lastEncoding.length, reader.getArray(), start, end)) {
-            reader.skipBytes(lastEncoding.length);
-        } else {
-            lastDecoded = internSettings(Settings.readFrom(reader));
-            lastEncoding = Arrays.copyOfRange(reader.getArray(), start, reader.getPosition());
+    public Settings readSettings(ByteReader reader) {
+        synchronized (decodingLock) {
+            int start = reader.getPosition();
+            int end = start + Math.min(lastEncoding.length, reader.getRemaining());
+            if (lastDecoded != null
+                    && Arrays.equals(lastEncoding, 0, lastEncoding.length, reader.getArray(), start, end)) {
+                reader.skipBytes(lastEncoding.length);
+            } else {
+                lastDecoded = internSettings(Settings.readFrom(reader));
+                lastEncoding = Arrays.copyOfRange(reader.getArray(), start, reader.getPosition());
+            }
+            return lastDecoded;
         }
-        return lastDecoded;
     }
 
     /** Returns the next version of {@code previous}. */
