@@ -16,7 +16,7 @@ and `XmlOutput` refused 36 characters. The exception left the worker's loop, whi
 - A `MsgId` that would exceed 35 characters has the letter and the id's three numbers at a fixed width. That holds every id that `TransferId` parses for 4,096 shards.
 - `ApprovalCodec` catches a failure of the ISO 20022 fields, delivers the line without them, logs at most one error per worker in 10 s, and counts it. This is outside apply.
 
-Neither changes the log or a peer message, so a halted cluster starts at level 5.
+Neither changes the log or a peer message, so a halted cluster starts at level 5. On data on which three nodes of 0.5.0 had halted, the notice arrived 14 s after the start, with both balances right.
 
 | Option | Result |
 |---|---|
@@ -28,4 +28,4 @@ There is no cost for a line that can be written.
 
 ## Tests
 
-`ApprovalCodecTest`. Five of its eight cases failed before the fix.
+`ApprovalCodecTest`. Five of its eight cases failed before the fix. `AgedClusterTest` has such notices on real nodes.

@@ -42,10 +42,10 @@ final class IsoTestBank implements MessageHandler, AutoCloseable {
     private static final AtomicLong NEXT_ACCOUNT = new AtomicLong(61_000);
     private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:";
 
-    final long account = NEXT_ACCOUNT.addAndGet(2);
-    final String name = "iso-" + account;
-    final String bic = "TESTSE" + account;
-    final String iban = formatIban(account);
+    final long account;
+    final String name;
+    final String bic;
+    final String iban;
     final SagaledgerClient client;
 
     private final ClientConfig config;
@@ -55,6 +55,16 @@ final class IsoTestBank implements MessageHandler, AutoCloseable {
 
     IsoTestBank(SagaledgerClient operator, List<URI> urls, Participant.MessageFormat format)
             throws InterruptedException {
+        this(operator, urls, format, NEXT_ACCOUNT.addAndGet(2));
+    }
+
+    /** {@code account} has five digits, and the bank also takes the next id. */
+    IsoTestBank(SagaledgerClient operator, List<URI> urls, Participant.MessageFormat format, long account)
+            throws InterruptedException {
+        this.account = account;
+        name = "iso-" + account;
+        bic = "TESTSE" + account;
+        iban = formatIban(account);
         operator.putEndpoints(
                         name,
                         EndpointChanges.NONE

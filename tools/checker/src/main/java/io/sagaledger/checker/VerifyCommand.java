@@ -59,6 +59,9 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--shards", description = "The shard count.")
     int shardCount = 10;
 
+    @Option(names = "--aged", description = "Starts a generation before the clients, so that all ids are long.")
+    boolean aged;
+
     @Option(names = "--network", description = "wan, wan-rtt or none.")
     NetworkProfile network = NetworkProfile.WAN;
 
@@ -115,6 +118,9 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--rounds=%d must not be negative, and excludes --cluster".formatted(minRoundCount));
         }
+        if (aged && clusterFile != null) {
+            throw new IllegalArgumentException("--aged excludes --cluster");
+        }
         if (outageSeconds < 0 || (outageSeconds > 0 && clusterFile == null)) {
             throw new IllegalArgumentException(
                     "--outage-s=%d must not be negative, and needs --cluster".formatted(outageSeconds));
@@ -151,6 +157,9 @@ public final class VerifyCommand implements Callable<Integer> {
             cluster.enableClockOffsets();
             cluster.enableResourceFaults();
             cluster.startNodes();
+            if (aged) {
+                cluster.getFaults().startGeneration();
+            }
             try (HttpApi api = new HttpApi(cluster.readClusterFile())) {
                 FaultSchedule schedule = new FaultSchedule(cluster, api, history, seed);
                 new Workload(api, history, options)

@@ -57,6 +57,15 @@ public final class ClusterFaults {
         cluster.launchStoppedNodes(targets);
     }
 
+    /** Reboots two sites while a third is away, and returns when all are ready again. Transfers and new participants then get their longest ids. */
+    public void startGeneration() throws IOException, InterruptedException {
+        List<String> rebootedSites = List.of("s3", "s4");
+        killNodes(List.of("s5", "s3", "s4"));
+        deleteWitnesses(rebootedSites);
+        cluster.startNodes(rebootedSites);
+        cluster.startNodes();
+    }
+
     public void pauseNodes(List<String> targets) throws IOException, InterruptedException {
         JavaProcesses.pauseProcesses(cluster.findProcesses(targets));
     }

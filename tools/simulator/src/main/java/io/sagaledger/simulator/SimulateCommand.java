@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,6 +38,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Prints every fault, election, commit and request of one seed.")
     private boolean traced;
 
+    @Option(names = "--aged", description = "Starts a generation before the workload, so that all ids are large.")
+    private boolean aged;
+
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
         validateOptions();
@@ -50,7 +54,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 future.get();
             }
         }
-        report.printSummary();
+        report.printSummary(aged);
         return report.hasFailures() ? 1 : 0;
     }
 
@@ -68,7 +72,10 @@ public final class SimulateCommand implements Callable<Integer> {
     private void runSeeds(AtomicLong startedCount, SimulationReport report) {
         PrintWriter output = spec.commandLine().getOut();
         for (long index = startedCount.getAndIncrement(); index < seedCount; index = startedCount.getAndIncrement()) {
-            SimulationResult result = Simulation.runSeed(firstSeed + index, traced ? output::println : null);
+            Consumer<String> traceOutput = traced ? output::println : null;
+            SimulationResult result = aged
+                    ? Simulation.runAgedSeed(firstSeed + index, traceOutput)
+                    : Simulation.runSeed(firstSeed + index, traceOutput);
             if (traced && result.failure() != null) {
                 result.failure().printStackTrace(output);
             }

@@ -3,6 +3,10 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -78,12 +82,20 @@ public final class Simulation {
 
     /** Runs {@code seed} on the calling thread. {@code traceOutput} receives one line per event, unless it is null. */
     public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
-        return new Simulation(seed, traceOutput).runPhases();
+        return new Simulation(seed, traceOutput).runPhases(false);
     }
 
-    private SimulationResult runPhases() {
+    /** Like {@link #runSeed}, but a generation precedes the workload, so participants, tokens and transfers have large ids. */
+    public static SimulationResult runAgedSeed(long seed, @Nullable Consumer<String> traceOutput) {
+        return new Simulation(seed, traceOutput).runPhases(true);
+    }
+
+    private SimulationResult runPhases(boolean isAged) {
         Throwable failure = null;
         try {
+            if (isAged) {
+                runAgingPhase();
+            }
             runStartupPhase();
             FaultInjector faults = new FaultInjector(cluster, random.split());
             runFaultPhase(faults);
@@ -102,6 +114,30 @@ public final class Simulation {
                 scheduler.getEventCount(),
                 trace.getCounts(),
                 failure);
+    }
+
+    /** Reboots every site and starts one late, so the others cannot prove that they have every entry. */
+    private void runAgingPhase() {
+        trace.recordEvent(TraceEvent.PHASE_STARTED, "aging");
+        cluster.awaitServing();
+        // Every shard confirms this write, and so has its feature level. Below level 5, a generation can count as
+        // forced.
+        client.executeRequest(
+                cluster.getNodes().getFirst(),
+                new PutParticipant("founder", Patch.ofAbsent(), "secret"),
+                Response.SettingsExcerpt.class);
+        cluster.getNodes().forEach(SimulatedNode::losePower);
+        List<SimulatedNode> majority = cluster.getNodesOfSites(SimulatedCluster.SITES.subList(1, NodeIds.SITE_COUNT));
+        cluster.healNodes(majority);
+        long version = client.executeRequest(
+                        majority.getFirst(),
+                        new PutParticipant("aged", Patch.ofAbsent(), "secret"),
+                        Response.SettingsExcerpt.class)
+                .excerpt()
+                .version();
+        Invariant.WORKLOAD_COVERAGE.checkCondition(
+                version >= Settings.FIRST_RECOVERED_VERSION, "no generation precedes settings version=%s", version);
+        cluster.healNodes(cluster.getNodes());
     }
 
     private void runStartupPhase() {

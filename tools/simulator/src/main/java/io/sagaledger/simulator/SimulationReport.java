@@ -53,7 +53,7 @@ final class SimulationReport {
         return !failedSeeds.isEmpty();
     }
 
-    synchronized void printSummary() {
+    synchronized void printSummary(boolean aged) {
         totals.forEach((event, count) ->
                 output.printf("%,15d %s%n", count, event.name().toLowerCase(Locale.ROOT)));
         output.printf(
@@ -61,8 +61,8 @@ final class SimulationReport {
                 seedCount - failedSeeds.size(), seedCount, eventCount, simulatedNanos / SECOND, digest);
         if (hasFailures()) {
             output.printf(
-                    "Replay a failure with: sagaledger simulate --seed %d --trace%n",
-                    failedSeeds.iterator().next());
+                    "Replay a failure with: sagaledger simulate --seed %d%s --trace%n",
+                    failedSeeds.iterator().next(), aged ? " --aged" : "");
         }
         output.flush();
     }

@@ -61,6 +61,12 @@ class SimulationTest {
     }
 
     @Test
+    void fixedSeedsPassOnAnAgedCluster() {
+        assertThat(runCommand(0, "--aged", "--count=8", "--threads=" + THREAD_COUNT))
+                .contains("8 of 8 seeds passed");
+    }
+
+    @Test
     void printsTheSameSummaryForAnyThreadCount() {
         String sequential = runCommand(0, "--seed=7", "--count=3", "--threads=1");
 
