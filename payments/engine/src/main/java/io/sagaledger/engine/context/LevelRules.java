@@ -357,6 +357,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether a suspended participant's new recalls and aliases are refused, like its new accounts. */
+    public boolean refusesSuspendedCreations() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether a settlement is refused if its window already has one in the same direction. */
+    public boolean settlesWindowsOnce() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);
