@@ -41,4 +41,4 @@ Test: `ForcedRecoveryScenarioTest.reportsTheDeadlineOfAHoldThatWaitsForAnUnreach
 
 ## Since 0.5.0
 
-Every shard takes part in a [forced recovery](../recovery-identity.md), so none is unavailable at its start. If one fails before it has reported, the others admit no write and fire no timer until it returns. The tests above now assert that wait.
+Every shard takes part in a [forced recovery](../recovery-identity.md), so none is unavailable at its start. If one fails before it has reported, the others admit no write and fire no timer until it returns. That was [F849](F849-recovery-blocks-all-writes.md), and 0.6.0 restores this fix and its tests.

@@ -8,6 +8,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.ParticipantStatus;
@@ -16,6 +17,8 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -29,7 +32,9 @@ import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
+import io.sagaledger.simulator.workload.LivenessProbe;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,14 +107,8 @@ class DeferredAbortScenarioTest {
             scenario.runFor(30 * SECOND);
             restartFromCheckpoints();
         }
-        reconnect.run();
-        if (trigger == Trigger.FREEZE_OF_THE_FIRST_PAYER || trigger == Trigger.FREEZE_OF_ANOTHER_PAYER) {
-            // The shard has refused the first freeze.
-            int legIndex = trigger == Trigger.FREEZE_OF_THE_FIRST_PAYER ? 0 : 1;
-            scenario.executeRequest(
-                    "s3n1", createFreeze(request.legs().get(legIndex).payer()));
-        }
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
+        reconnect.run();
 
         assertThat(awaitGroup("s3n1", groupId).reason()).isEqualTo(expected);
         assertThat(request.legs())
@@ -118,27 +117,21 @@ class DeferredAbortScenarioTest {
     }
 
     @Test
-    void expiresGroupOnlyOnceEveryShardHasReported() {
+    void expiresGroupWithoutAnAccountOnAnUnreachableShard() {
         startCluster();
         TransferId groupId = startGroup(createGroup(3));
-        Runnable reconnect = forceRecovery(isolateSurvivors());
-        scenario.runFor(30 * SECOND);
-        assertThat(((Response.GroupStatus) scenario.executeRequest("s3n1", new GetTransferGroup(groupId, false, true)))
-                        .reason())
-                .isNull();
-
-        reconnect.run();
+        forceRecovery(isolateSurvivors());
 
         assertThat(awaitGroup("s3n1", groupId).reason()).isEqualTo(Reason.EXPIRED);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void admitsNeitherAFreezeNorAPaymentUntilEveryShardHasReported(boolean isCredited) {
+    void freezesAccountWhoseTransferAwaitsAnUnreachableShard(boolean isCredited) {
         startCluster();
         long payer = scenario.createAccount(0, "approver");
         long localPayee = scenario.createAccount(0);
-        var request = new CreateTransfer(payer, "approving", scenario.createAccount(5), 30, 60_000, null, false, true);
+        CreateTransfer request = scenario.createTransfer(payer, scenario.createAccount(5), 30);
         scenario.submitRequest("s1n1", request);
         Runnable reconnectSurvivors = isolateSurvivors();
         if (isCredited) {
@@ -148,16 +141,13 @@ class DeferredAbortScenarioTest {
         Runnable reconnect = forceRecovery(reconnectSurvivors);
 
         assertThat(scenario.awaitResponse(scenario.submitRequest("s3n1", createFreeze(payer))))
-                .isInstanceOf(Response.Problem.class);
-        assertThat(scenario.awaitResponse(
-                        scenario.submitRequest("s3n1", scenario.createTransfer(localPayee, payer, 1))))
-                .isInstanceOf(Response.Problem.class);
-        restartFromCheckpoints();
-        reconnect.run();
-        scenario.executeRequest("s3n1", createFreeze(payer));
+                .isInstanceOf(Response.Account.class);
         assertThat(scenario.executeTransfer("s3n1", scenario.createTransfer(payer, localPayee, 1))
                         .reason())
                 .isEqualTo(Reason.PAYER_FROZEN);
+        scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.APPROVED);
+        restartFromCheckpoints();
+        reconnect.run();
 
         assertThat(scenario.executeTransfer("s3n1", request).reason())
                 .isEqualTo(isCredited ? null : Reason.PAYER_FROZEN);
@@ -176,12 +166,10 @@ class DeferredAbortScenarioTest {
         Runnable reconnect = forceRecovery(reconnectSurvivors);
 
         scenario.runFor(10 * SECOND);
-        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE - 30);
+        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
         reconnect.run();
 
         scenario.executeRequest("s3n1", new GetAudit(true));
-        scenario.runFor(SECOND);
-        assertThat(scenario.getBalance("s3n1", otherPayer)).isEqualTo(Scenario.OPENING_BALANCE);
         assertThat(scenario.executeTransfer("s3n1", request).capturedAmount()).isEqualTo(300);
     }
 
@@ -288,12 +276,20 @@ class DeferredAbortScenarioTest {
         return reconnect;
     }
 
-    /** Shard 0 admits no write that would fill its log, so this waits for the checkpoints of an idle shard before it restarts the replicas. */
+    /** Logs more than {@code checkpointLogBytes} on shard 0, and restarts its replicas. */
     private void restartFromCheckpoints() {
+        long account =
+                LivenessProbe.findAccountInShard(scenario.cluster.getTopology().sharding(), 0, 1_000_000);
+        scenario.executeRequest("s3n1", new CreateAccount(account, "EUR", null, 0, Limits.NONE));
+        scenario.client.executeAll(
+                scenario.getNode("s3n1"),
+                IntStream.range(0, 100)
+                        .mapToObj(index -> new Deposit(account, "k".repeat(100) + index, 1))
+                        .toList(),
+                Response.Transfer.class);
+        scenario.runFor(SECOND);
         List<SimulatedNode> replicas = scenario.getNodes("s3n1", "s4n1", "s5n1");
-        scenario.runUntil(
-                () -> replicas.stream().allMatch(node -> node.findProcess().getCheckpointIndex(0) >= suspendedIndex),
-                Scenario.TIMEOUT_NANOS);
+        assertThat(replicas).allMatch(node -> node.findProcess().getCheckpointIndex(0) >= suspendedIndex);
         replicas.forEach(SimulatedNode::crashProcess);
         replicas.forEach(SimulatedNode::startProcess);
         scenario.runFor(2 * SECOND);

@@ -397,8 +397,8 @@ class ForcedRecoveryScenarioTest {
         approveTransfer(request);
 
         Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
-        assertThat(scenario.awaitResponse(scenario.submitRequest("s3n1", createFreeze(request.account()))))
-                .isInstanceOf(Response.Problem.class);
+        assertThat(scenario.executeRequest("s3n1", createFreeze(rolledBack))).isInstanceOf(Response.Account.class);
+        scenario.awaitResponse(scenario.submitRequest("s3n1", createFreeze(request.account())));
         reconnectPayeeShard.run();
 
         assertThat(readLosses().count()).isZero();
@@ -433,11 +433,10 @@ class ForcedRecoveryScenarioTest {
         scenario.executeTransfer("s1n2", request);
 
         Runnable reconnectPayeeShard = recoverWithoutIntactShards(reconnect);
-        assertThat(scenario.awaitResponse(scenario.submitRequest("s3n1", request)))
-                .isInstanceOf(Response.Problem.class);
-        reconnectPayeeShard.run();
         scenario.executeTransfer("s3n1", deposit);
         scenario.executeTransfer("s3n1", new Withdraw(rolledBack, "withdrawal", 1));
+        scenario.awaitResponse(scenario.submitRequest("s3n1", request));
+        reconnectPayeeShard.run();
         scenario.executeTransfer("s3n1", new Deposit(rolledBack, "second", 1));
 
         assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
@@ -445,12 +444,12 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
-    void expiresHoldsOnceTheUnreachableShardHasReported() {
+    void expiresHoldsThatDoNotDependOnTheUnreachableShard() {
         scenario.executeTransfer("s1n2", scenario.createHold(rolledBack, intact, 400, 30_000));
         CreateTransfer request = scenario.createHold(rolledBack, scenario.createAccount(1), 30, 5_000);
         scenario.executeTransfer("s1n2", request);
 
-        recoverWithoutIntactShards(isolateSurvivors()).run();
+        recoverWithoutIntactShards(isolateSurvivors());
         scenario.runFor(2 * SECOND);
 
         assertThat(scenario.executeTransfer("s3n1", new FindTransfer(rolledBack, request.key(), true))
@@ -547,16 +546,13 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
-    void releasesNoHoldAfterAForcedRecoveryUntilEveryShardHasReported() {
+    void releasesOtherHoldsAfterAForcedRecoveryWhileOneWaitsForAnUnreachableShard() {
         createHoldToIntactShard();
         long payer = scenario.createAccount(0);
         scenario.executeTransfer("s1n2", scenario.createHold(payer, rolledBack, 400, 6_000));
-        Runnable reconnect = recoverWithoutIntactShards(isolateSurvivors());
+        recoverWithoutIntactShards(isolateSurvivors());
 
         scenario.runFor(30 * SECOND);
-        assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - 400);
-        reconnect.run();
-        scenario.runFor(2 * SECOND);
 
         assertThat(scenario.getBalance("s3n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
     }

@@ -57,22 +57,15 @@ final class ReconciliationGuard {
     }
 
     boolean blocksWrite(MachineRequest write) {
-        return awaitsRequiredPeer()
-                || (!unreconciledPeers.isEmpty()
-                        && getReconciler().needsFindings(write, generation, unreconciledPeers::get));
+        return !unreconciledPeers.isEmpty() && getReconciler().needsFindings(write, generation, unreconciledPeers::get);
     }
 
-    /** Timers fire in deadline order, so one that must wait delays all others. */
+    /** Timers fire in deadline order, so one that must wait delays all others, unless the machine skips it. */
     boolean blocksTimers(long nowMillis) {
-        return awaitsRequiredPeer()
-                || (!unreconciledPeers.isEmpty()
-                        && unreconciledPeers.stream()
-                                .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS));
-    }
-
-    /** After a forced recovery, the shard decides nothing until every such peer has reported. All of them took part in it, so that is soon. */
-    private boolean awaitsRequiredPeer() {
-        return unreconciledPeers.intersects(requiredPeers);
+        return !unreconciledPeers.isEmpty()
+                && unreconciledPeers.stream()
+                        .filter(peer -> !getReconciler().isAwaited(peer))
+                        .anyMatch(peer -> firstDeadlineMillisByPeer[peer] <= nowMillis + TIMER_MARGIN_MILLIS);
     }
 
     private ChannelSuspensions getSuspensions() {

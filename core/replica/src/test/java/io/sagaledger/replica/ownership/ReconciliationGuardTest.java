@@ -63,13 +63,12 @@ class ReconciliationGuardTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F849", withExceptions = MultipleFailuresError.class)
     void blocksNoTimerThatTheMachineDefersForAnAwaitedPeer() {
         ReconciliationGuard guard = createGuard(true, true, UNFORCED_TERM + 1, 0);
 
         boolean blocksTimers = guard.blocksTimers(DEADLINE_MILLIS);
 
-        assertAll(() -> assertThat(blocksTimers).isFalse());
+        assertThat(blocksTimers).isFalse();
     }
 
     private static ReconciliationGuard createGuard(boolean defersAborts, long generation, long epochOffset) {

@@ -13,8 +13,13 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.RetryLeg;
+import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.ResolveClaim;
+import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.DeclineOfflinePayee;
+import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -34,6 +39,11 @@ record UnreconciledSagas(MachineState state, long generation) {
     boolean needsFindings(Request write, IntPredicate isUnreconciled) {
         return switch (write) {
             case FencedWrite fenced -> needsFindings(fenced.write(), isUnreconciled);
+            case ExecuteMessage message when message.write() != null -> needsFindings(message.write(), isUnreconciled);
+            // Any shard can have the holder of a lost claim, or the surviving credit that contradicts a rejection.
+            case ClaimTransaction _, ResolveClaim _, StoreMessageOutcome _, ExecuteMessage _ ->
+                !state.awaitedPeers.isEmpty();
+            case CreateTransfer transfer when !state.awaitedPeers.isEmpty() && involvesAnyShard(transfer) -> true;
             // It can retry a missing debit, and a lost refund is missing from the total of its original.
             case Request.Payment payment -> isUnreconciled.test(getShard(payment.payee()));
             case RetryLeg retry -> isUnreconciled.test(getShard(retry.leg().payee()));
@@ -50,6 +60,11 @@ record UnreconciledSagas(MachineState state, long generation) {
             case ReleaseHolds release -> hasDependentHold(release.participant(), isUnreconciled);
             default -> false;
         };
+    }
+
+    /** Its claim waits for all peers, and an earlier attempt can have resolved its alias to an account of any shard. */
+    private static boolean involvesAnyShard(CreateTransfer transfer) {
+        return transfer.attributes().hasTransactionId() || transfer.resolvedAliases() != null;
     }
 
     /** See {@link ChannelReconciler#findFirstDependentDeadlines}. */
