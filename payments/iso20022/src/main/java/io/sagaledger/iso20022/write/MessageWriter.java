@@ -49,7 +49,7 @@ public final class MessageWriter {
                 writeOriginalIds(output, report.payment());
                 output.writeValue("OrgnlUETR", report.payment().uetr(), SimpleTypes.UETR);
                 output.writeText("TxSts", report.status().getCode());
-                output.writeReason("StsRsnInf", report.reason());
+                output.writeReason(ReasonElement.STATUS, report.reason());
                 output.writeId("ClrSysRef", report.payment().clearingReference());
                 endTransaction(output, report.payment());
             }
@@ -66,7 +66,7 @@ public final class MessageWriter {
                     output,
                     message != null ? message : new MessageReference(XmlOutput.NOT_PROVIDED, XmlOutput.NOT_PROVIDED));
             output.writeText("GrpSts", PaymentStatus.REJECTED.getCode());
-            output.writeReason("StsRsnInf", reason);
+            output.writeReason(ReasonElement.STATUS, reason);
         });
     }
 
@@ -81,7 +81,7 @@ public final class MessageWriter {
                 output.writeValue("OrgnlUETR", paymentReturn.payment().uetr(), SimpleTypes.UETR);
                 output.writeId("OrgnlClrSysRef", paymentReturn.payment().clearingReference());
                 output.writeAmount("RtrdIntrBkSttlmAmt", paymentReturn.amount());
-                output.writeReason("RtrRsnInf", paymentReturn.reason());
+                output.writeReason(ReasonElement.RETURN, paymentReturn.reason());
                 endTransaction(output, paymentReturn.payment());
             }
         });
@@ -102,7 +102,7 @@ public final class MessageWriter {
                 if (request.payment().amount() != null) {
                     output.writeAmount("OrgnlIntrBkSttlmAmt", request.payment().amount());
                 }
-                output.writeReason("CxlRsnInf", request.reason());
+                output.writeReason(ReasonElement.RECALL, request.reason());
                 endTransaction(output, request.payment());
             }
         });
@@ -124,7 +124,7 @@ public final class MessageWriter {
                 output.writeId("OrgnlClrSysRef", resolution.payment().clearingReference());
                 output.writeValue("OrgnlUETR", resolution.payment().uetr(), SimpleTypes.UETR);
                 output.writeText("TxCxlSts", resolution.status().getTransactionCode());
-                output.writeReason("CxlStsRsnInf", resolution.reason());
+                output.writeReason(ReasonElement.RECALL_REJECTION, resolution.reason());
                 endTransaction(output, resolution.payment());
             }
         });

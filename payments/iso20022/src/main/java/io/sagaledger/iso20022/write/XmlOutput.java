@@ -10,14 +10,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@code Document} in UTF-8. A value that its schema type does not allow causes {@link IllegalArgumentException}. */
 final class XmlOutput {
     static final String NOT_PROVIDED = "NOTPROVIDED";
-
-    private static final Pattern ISO_REASON_CODE = Pattern.compile("[A-Z0-9]{4}");
 
     private final XmlBuffer buffer;
     private final ArrayDeque<String> openNames = new ArrayDeque<>();
@@ -130,13 +127,13 @@ final class XmlOutput {
         endElement();
     }
 
-    void writeReason(String name, @Nullable StatusReason reason) {
+    void writeReason(ReasonElement element, @Nullable StatusReason reason) {
         if (reason == null) {
             return;
         }
-        startElement(name);
+        startElement(element.getElementName());
         startElement("Rsn");
-        writeId(ISO_REASON_CODE.matcher(reason.code()).matches() ? "Cd" : "Prtry", reason.code());
+        writeId(element.getCodeElementName(reason.code()), reason.code());
         endElement();
         String text = Objects.requireNonNullElse(reason.text(), "");
         int remainingLength =
