@@ -12,6 +12,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transaction.GetClaim;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.net.http.HttpResponse;
@@ -123,6 +124,17 @@ class IsoEndpointTest extends GatewayTestBase {
                 .filteredOn(CreateTransfer.class::isInstance)
                 .hasSize(isSubmitted ? 1 : 0);
         assertThat(report).contains(isSubmitted ? "ACSC" : "DT01");
+    }
+
+    @Test
+    void answersWithATemporaryErrorIfItCannotConfirmThatABicIsUnknown() throws Exception {
+        backend.override = request ->
+                request instanceof GetSettings ? new Response.Problem(ErrorCode.NO_QUORUM, "partitioned") : null;
+
+        HttpResponse<String> response = sendUnchecked(buildRequest(PAYER_TOKEN, ROUTE, formatMessage(1)));
+
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(backend.requests).allMatch(GetSettings.class::isInstance);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.sagaledger.engine.RecallFixture.AMOUNT;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.ErrorCode;
@@ -20,6 +21,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The shard of a recall loses entries after the credit of its return. */
 class RecallRecoveryTest {
@@ -121,6 +124,22 @@ class RecallRecoveryTest {
         fixture.assertReturnedAmount(200);
         sendPaymentReturn("R2", 100);
         fixture.assertReturnedAmount(300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F780", withExceptions = MultipleFailuresError.class)
+    void paysAnotherReturnWithTheAmountOfALostAccept() {
+        fixture.openRecall("recall");
+        Runnable rollback = cluster.prepareRollback(RECALL_SHARD);
+        sendPaymentReturn("R1", 200);
+        recoverCluster(rollback);
+        sendPaymentReturn("R1", 200);
+        fixture.assertReturnedAmount(200);
+
+        sendPaymentReturn("R2", 200);
+
+        long balance = cluster.getAccount(PAYEE).balance();
+        assertAll(() -> assertThat(balance).isEqualTo(AMOUNT - 400));
     }
 
     @Test

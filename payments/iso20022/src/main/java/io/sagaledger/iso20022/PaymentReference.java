@@ -40,7 +40,7 @@ public record PaymentReference(
         return txId != null ? txId : uetr;
     }
 
-    public PaymentReference withMessage(MessageReference value) {
+    public PaymentReference withMessage(@Nullable MessageReference value) {
         return new PaymentReference(
                 value, instructionId, endToEndId, txId, uetr, clearingReference, debtorAgentBic, amount);
     }

@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,37 @@ class IsoCopyScenarioTest extends IsoTestBase {
                     .isEqualTo(fundsPrecedeSecondCopy ? "ACSC" : "RJCT AM04");
             assertThat(iso.getBalanceChange(payer)).isEqualTo(fundsPrecedeSecondCopy ? 0 : -500);
         }
+    }
+
+    @Test
+    void returnsOnceIfARewordedRepetitionAcceptsARecallWhileTheRefundIsPaused() {
+        startCluster();
+        String id = iso.sendPayment("T1", null, payer, payee, 500);
+        PausedCopy paused = startPausedCopy(iso.createMessage().writeReturn("R1", PAYMENT, 100), 2);
+        openRecall("C1", PAYMENT);
+        assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", formatId(id), 100)))
+                .isEqualTo("ACSC");
+
+        paused.resumption().run();
+
+        assertThat(formatStatus(iso.awaitReports(paused.reports()).getFirst())).isEqualTo("PDNG ED06");
+        assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", PAYMENT, 100)))
+                .isEqualTo("ACSC");
+        assertReceivedAmounts(400, 0);
+    }
+
+    @Test
+    void paysAllPartialReturnsOfOneMessageInTheFirstAttempt() {
+        completePayment(FeatureLevel.LATEST);
+        String document = iso.createMessage()
+                .writeReturns(IntStream.range(0, 100)
+                        .mapToObj(index -> formatReturn("R" + index, PAYMENT, 5))
+                        .toArray(String[]::new));
+
+        assertThat(iso.awaitReports(iso.startMessage("s3n1", iso.south, document)))
+                .map(IsoTestBase::formatStatus)
+                .containsOnly("ACSC");
+        assertReceivedAmounts(0, 0);
     }
 
     private record PausedCopy(StatusReport[] reports, Runnable resumption) {}

@@ -3,11 +3,14 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.IsoDocuments.formatTxId;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.sagaledger.iso20022.StatusReport;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.settings.PutRetention;
@@ -15,6 +18,7 @@ import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -80,6 +84,32 @@ class IsoLostRecordScenarioTest extends IsoTestBase {
 
         assertThat(sendAsSouth(paymentReturn)).isEqualTo("ACSC");
         assertThat(iso.getBalanceChange(payee)).isEqualTo(400);
+    }
+
+    /** The ids of the payment and the return have their records on shards that lose them. */
+    @Test
+    void rejectsNoPaidReturnWhosePaymentAndBindingAreLost() {
+        assumeThat(featureLevel).as("level 5 stores no outcome").isEqualTo(FeatureLevel.LEVEL_6);
+        Runnable reconnect = startLostInterval();
+        String txId = findIdOfLostShard("");
+        completePayment(iso.createMessage().writePayment(txId, null, payer, payee, 500));
+        String paymentReturn = iso.createMessage().writeReturn(findIdOfLostShard("pacs.004 "), formatTxId(txId), 100);
+        StatusReport first = iso.sendMessage(iso.south, paymentReturn);
+        forceRecovery(reconnect);
+
+        assertThat(iso.sendMessage(iso.south, paymentReturn)).isEqualTo(first);
+        assertThat(iso.getBalanceChange(payee)).isEqualTo(400);
+    }
+
+    private String findIdOfLostShard(String prefix) {
+        return IntStream.range(0, 1_000)
+                .mapToObj(number -> "ID" + number)
+                .filter(id -> TransactionIds.getClaimShard(
+                                PackedKey.of(prefix + id),
+                                iso.scenario.cluster.getTopology().sharding())
+                        == 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

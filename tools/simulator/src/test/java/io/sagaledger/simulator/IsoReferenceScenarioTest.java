@@ -167,6 +167,20 @@ class IsoReferenceScenarioTest extends IsoTestBase {
     }
 
     @Test
+    void findsAPaymentWhoseSendersMessageIdHasTheFormOfATransferId() {
+        String messageId = "1-20270110-0000000000000042";
+        sendAsNorth(new IsoDocuments(messageId, iso.getTime().toString()).writePayment("T1", null, payer, payee, 5));
+        iso.scenario.runFor(SECOND);
+        String reference = formatElement("OrgnlGrpInf", formatGroup(messageId, "pacs.008.001.08")) + formatTxId("T1");
+
+        assertThat(sendAsNorth(iso.createMessage().writeStatusRequest(reference)))
+                .isEqualTo("ACSC");
+        openRecall("C1", reference);
+        assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", reference, 1)))
+                .isEqualTo("RJCT AG09");
+    }
+
+    @Test
     void reportsTheStatusOfTheRecallOrReturnThatARequestNames() {
         iso.sendPayment("T1", null, payer, payee, 500);
         assertThat(sendAsNorth(writeStatusRequest("camt.056.001.08", "C1"))).isEqualTo("RJCT AG09");

@@ -67,6 +67,7 @@ final class IsoScenario {
 
     private final SettingsCache settings;
     private int messageCount;
+    private int activeLevel;
 
     IsoScenario(long seed, int featureLevel) {
         this(seed, featureLevel, ClusterConfig.DEFAULT);
@@ -74,9 +75,12 @@ final class IsoScenario {
 
     IsoScenario(long seed, int featureLevel, ClusterConfig config) {
         scenario = new Scenario(seed, config, new FeatureLevelConfig(1, FeatureLevel.LATEST, featureLevel));
+        activeLevel = featureLevel;
         scenario.cluster.getApprovalEndpoint().setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
         settings = new SettingsCache((Backend) Proxy.newProxyInstance(
-                Backend.class.getClassLoader(), new Class<?>[] {Backend.class}, (_, _, _) -> Settings.EMPTY));
+                Backend.class.getClassLoader(),
+                new Class<?>[] {Backend.class},
+                (_, method, _) -> method.getReturnType() == Settings.class ? Settings.EMPTY : activeLevel));
         north = createBank("north", NORTH_BIC);
         south = createBank("south", SOUTH_BIC);
     }
@@ -98,6 +102,7 @@ final class IsoScenario {
     void finalizeUpgrade() {
         executeRequest(new FinalizeFeatureLevel(FeatureLevel.LATEST));
         scenario.runFor(2 * SECOND);
+        activeLevel = FeatureLevel.LATEST;
     }
 
     void skipTime(Duration duration) {

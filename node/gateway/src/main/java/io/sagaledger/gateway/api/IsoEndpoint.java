@@ -149,7 +149,7 @@ final class IsoEndpoint {
             }
         }
 
-        /** This node may have yet to apply the change that added a BIC. */
+        /** This node may have yet to apply the change that added a BIC, so only confirmed settings may refuse one. */
         private void checkSettings(IncomingMessage message) {
             Runnable next = () -> finishReading(() -> executeMessage(message));
             if (findSenderViolation(message) == null
@@ -157,7 +157,12 @@ final class IsoEndpoint {
                 next.run();
             } else {
                 chargeInvalidInput(0);
-                context.executor().refreshSettings(next);
+                context.executor()
+                        .confirmSettings(
+                                next,
+                                problem -> finishReading(() -> {
+                                    throw ApiException.of(problem);
+                                }));
             }
         }
 

@@ -120,9 +120,13 @@ final class OutcomeBinding {
         return creationMillis;
     }
 
-    /** Returns the key of the outcome on the shard of the target's account, which all transactions with this id and target share. */
+    /** Returns the key of the outcome on the shard of the target's account. */
     MessageKey createExecutionKey() {
-        return createKey("executed " + id, amountHash);
+        return createKey("executed " + id, contentKey.contentHash());
+    }
+
+    GetMessageOutcome createExecutionRead(int shard) {
+        return new GetMessageOutcome(createExecutionKey(), shard, creationMillis, true);
     }
 
     /** Returns false once {@link #bindTarget} has found the cluster at level 5, which stores no outcome. */
@@ -133,7 +137,9 @@ final class OutcomeBinding {
     /** Passes the target of the first copy to {@code callback}, or ends the call with that copy's rejection or with a temporary problem. */
     void bindTarget(TargetFinder finder, Consumer<Target> callback) {
         call.submitRequest(
-                call.getPrincipal(), new GetMessageOutcome(contentKey, 0, creationMillis, true), response -> {
+                call.getPrincipal(),
+                new GetMessageOutcome(contentKey, GetMessageOutcome.CLAIM_SHARD, creationMillis, true),
+                response -> {
                     if (Problems.isTransferNotFound(response)) {
                         finder.findTarget(
                                 new NestedCall(call, view -> rejectTransaction((Response.Problem) view, callback)),

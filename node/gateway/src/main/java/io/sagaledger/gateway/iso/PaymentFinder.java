@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ShardSearch;
+import io.sagaledger.replica.machine.Sharding;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,6 +61,10 @@ final class PaymentFinder {
 
     int getShardCount() {
         return shardCount;
+    }
+
+    int getShard(long account) {
+        return new Sharding(shardCount).getShard(account);
     }
 
     /** Returns the platform's id that {@code payment} has as its clearing reference, or as the id of the message that carried it, or null. */
@@ -144,7 +149,14 @@ final class PaymentFinder {
     void searchPayment(PaymentReference payment, RouteCall call, Consumer<Match> callback) {
         TransferId id = findTransferId(payment);
         if (id != null) {
-            readTransfer(id, call, response -> callback.accept(matchTransfer(payment, response)));
+            readTransfer(id, call, response -> {
+                Match match = matchTransfer(payment, response);
+                if (Problems.isTransferNotFound(match.result()) && mayBeOwnMessageId(payment, id)) {
+                    searchPayment(payment.withMessage(null), call, callback);
+                } else {
+                    callback.accept(match);
+                }
+            });
             return;
         }
         Retention retention = Objects.requireNonNullElse(settings.getNewest().retention(), Retention.DEFAULT);
@@ -167,6 +179,18 @@ final class PaymentFinder {
         });
     }
 
+    /** Returns whether {@code id} may be the id of a message that the sender wrote, and only looks like one of the platform. */
+    private boolean mayBeOwnMessageId(PaymentReference payment, TransferId id) {
+        int payerId = createExpectation(payment).payerParticipantId();
+        boolean mayBePayer = payerId == sender.id() || payerId == Response.Transfer.UNKNOWN_PARTICIPANT;
+        boolean mayBeAuthor = message.type() == MessageType.STATUS_REQUEST
+                ? mayBePayer || isStatusOfReturn(payment)
+                : mayBePayer && message.type() == MessageType.RECALL_REQUEST;
+        return mayBeAuthor
+                && !id.equals(parseTransferId(payment.clearingReference()))
+                && (payment.getTransactionId() != null || payment.clearingReference() != null);
+    }
+
     private void searchClaims(
             PaymentReference payment, HolderSelection selection, RouteCall call, Consumer<Match> callback) {
         Consumer<Response> finish = last -> {
@@ -179,16 +203,25 @@ final class PaymentFinder {
             finish.accept(Problems.TRANSFER_NOT_FOUND);
             return;
         }
-        createLookup(payer, payment.getTransactionId(), call).findTransfer(selection::addHolder, finish);
-    }
-
-    private static TransactionLookup createLookup(Settings.Participant payer, String transactionId, RouteCall call) {
-        return new TransactionLookup(
-                (read, callback) -> call.submitRequest(call.getPrincipal(), read, callback),
+        var lookup = new TransactionLookup(
+                (read, readCallback) -> call.submitRequest(call.getPrincipal(), read, readCallback),
                 payer.id(),
                 null,
-                PackedKey.of(transactionId),
+                PackedKey.of(payment.getTransactionId()),
                 true);
+        if (message.type() != MessageType.STATUS_REPORT
+                || selection.getHolders().isEmpty()) {
+            lookup.findTransfer(selection::addHolder, finish);
+            return;
+        }
+        // A payment that has the id of a waiting one as its TxId is newer, so this verdict need not wait for the
+        // archive.
+        lookup.findCurrentHolder(false, (_, holder) -> {
+            if (holder instanceof Response.Transfer transfer) {
+                selection.addHolder(transfer);
+            }
+            finish.accept(holder);
+        });
     }
 
     /** A payment whose debit was repaired has its record under the id of the retry, whereas its payee's bank knows that of the credit. */

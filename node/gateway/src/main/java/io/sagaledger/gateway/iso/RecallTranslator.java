@@ -41,7 +41,10 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
         binding.bindTarget(
                 (search, callback) -> findOriginal(request.payment(), search, callback),
                 target -> RecordingCall.executeUnlessRecorded(
-                        call, binding, target.account(), () -> createRecall(request, target, binding, call)));
+                        call,
+                        binding,
+                        finder.getShard(target.account()),
+                        () -> createRecall(request, target, binding, call)));
     }
 
     private void findOriginal(PaymentReference payment, RouteCall search, Consumer<Target> callback) {

@@ -7,7 +7,6 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.model.operation.transaction.GetMessageOutcome;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transfer.ExecuteMessage;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -33,14 +32,13 @@ record RecordingCall(RouteCall parent, ExecuteMessage.Scope scope) implements Ro
                 : call;
     }
 
-    /** Ends {@code call} with the outcome that the shard of {@code account} has stored, or runs {@code execution} if there is none. */
-    static void executeUnlessRecorded(RouteCall call, OutcomeBinding binding, long account, Runnable execution) {
+    /** Ends {@code call} with the outcome that {@code shard} has stored, or runs {@code execution} if there is none. */
+    static void executeUnlessRecorded(RouteCall call, OutcomeBinding binding, int shard, Runnable execution) {
         if (!binding.storesOutcomes()) {
             execution.run();
             return;
         }
-        var read = new GetMessageOutcome(binding.createExecutionKey(), account, binding.getCreationMillis(), true);
-        call.submitRequest(call.getPrincipal(), read, response -> {
+        call.submitRequest(call.getPrincipal(), binding.createExecutionRead(shard), response -> {
             if (Problems.isTransferNotFound(response)) {
                 execution.run();
             } else {
@@ -49,7 +47,8 @@ record RecordingCall(RouteCall parent, ExecuteMessage.Scope scope) implements Ro
         });
     }
 
-    private static void sendOutcome(RouteCall call, Response response) {
+    /** Ends {@code call} after a read or a write of an outcome has got {@code response}. */
+    static void sendOutcome(RouteCall call, Response response) {
         if (!(response instanceof Response.MessageOutcome outcome)) {
             call.sendView(OutcomeBinding.toTemporaryProblem(response));
         } else if (outcome.rejection() != null) {

@@ -13,6 +13,7 @@ import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
@@ -58,9 +59,24 @@ final class ReturnTranslator {
 
     void returnPayment() {
         binding.bindTarget(
-                this::findTarget,
-                target ->
-                        RecordingCall.executeUnlessRecorded(call, binding, target.account(), () -> selectKey(target)));
+                (search, callback) -> findTarget(new NestedCall(search, view -> confirmMiss(view, search)), callback),
+                target -> RecordingCall.executeUnlessRecorded(
+                        call, binding, finder.getShard(target.account()), () -> selectKey(target)));
+    }
+
+    /** A forced recovery can lose the binding of a paid return together with its payment. Only the shard that has paid still knows it then. */
+    private void confirmMiss(View problem, RouteCall search) {
+        if (!binding.storesOutcomes() || !Problems.isTransferNotFound((Response) problem)) {
+            search.sendView(problem);
+            return;
+        }
+        finder.searchShards(binding::createExecutionRead, search, response -> {
+            if (Problems.isTransferNotFound(response)) {
+                search.sendView(problem);
+            } else {
+                RecordingCall.sendOutcome(call, response);
+            }
+        });
     }
 
     private void findTarget(RouteCall search, Consumer<Target> callback) {

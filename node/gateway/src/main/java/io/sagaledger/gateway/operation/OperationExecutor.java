@@ -97,11 +97,20 @@ public final class OperationExecutor {
 
     /** Runs {@code action} after a confirmed read of the settings, even a failed one, so that a committed result is still sent. */
     public void refreshSettings(Runnable action) {
+        confirmSettings(action, _ -> action.run());
+    }
+
+    /** Runs {@code action} after a confirmed read of the settings, or passes that read's problem to {@code failureCallback}. */
+    public void confirmSettings(Runnable action, Consumer<Response.Problem> failureCallback) {
         backendClient.submitRequest(Principal.OPERATOR, gateway.settings().createRefreshRequest(), response -> {
             if (response instanceof Response.CurrentSettings current) {
                 gateway.settings().recordSettings(current.settings());
             }
-            action.run();
+            if (response instanceof Response.Problem problem) {
+                failureCallback.accept(problem);
+            } else {
+                action.run();
+            }
         });
     }
 

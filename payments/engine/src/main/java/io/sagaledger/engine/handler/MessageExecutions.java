@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -102,15 +103,29 @@ final class MessageExecutions implements KeyScope {
         KeyUsage transferKey = request.write() instanceof ReturnRequest keyed
                 ? handlers.getKeyScope(keyed).checkKey(keyHash, keyed, mightContain)
                 : KeyUsage.Known.UNUSED;
-        if (transferKey == KeyUsage.Known.USED
-                || !mightContain.test(outcomes.hashKey(request.scope().message()))) {
-            return transferKey;
-        }
         Function<HistoryReader, Response.@Nullable MessageOutcome> lookup =
                 outcomes.prepareLookup(request.scope().message());
-        return new KeyUsage.Unknown(reader -> lookup.apply(reader) != null
-                || (transferKey instanceof KeyUsage.Unknown unknown
-                        && unknown.isUsed().test(reader)));
+        KeyUsage outcomeKey = mightContain.test(outcomes.hashKey(request.scope().message()))
+                ? new KeyUsage.Unknown(reader -> lookup.apply(reader) != null)
+                : KeyUsage.Known.UNUSED;
+        List<KeyUsage> usages = List.of(transferKey, outcomeKey, checkAcceptKey(request, mightContain));
+        if (usages.contains(KeyUsage.Known.USED)) {
+            return KeyUsage.Known.USED;
+        }
+        return usages.stream().allMatch(KeyUsage.Known.UNUSED::equals)
+                ? KeyUsage.Known.UNUSED
+                : new KeyUsage.Unknown(reader -> usages.stream().anyMatch(usage -> isUsed(usage, reader)));
+    }
+
+    /** A repetition that names its payment differently has another outcome, but the same key. It may have accepted a recall since the gateway's reads. */
+    private KeyUsage checkAcceptKey(ExecuteMessage request, LongPredicate mightContain) {
+        return request.write() instanceof CreateRefund refund
+                ? recalls.checkAcceptKey(refund, mightContain)
+                : KeyUsage.Known.UNUSED;
+    }
+
+    private static boolean isUsed(KeyUsage usage, HistoryReader reader) {
+        return usage instanceof KeyUsage.Unknown unknown ? unknown.isUsed().test(reader) : usage == KeyUsage.Known.USED;
     }
 
     @Override
@@ -129,9 +144,16 @@ final class MessageExecutions implements KeyScope {
         }
         Function<HistoryReader, Response.@Nullable MessageOutcome> lookup =
                 outcomes.prepareLookup(request.scope().message());
+        KeyUsage acceptKey = checkAcceptKey(request, _ -> true);
         return new ApplyResult.Deferred(reader -> {
             Response.MessageOutcome outcome = lookup.apply(reader);
-            return outcome == null ? keyLookup.task().apply(reader) : new ApplyResult.Ready(outcome);
+            if (outcome != null) {
+                return new ApplyResult.Ready(outcome);
+            }
+            // The gateway then repeats its reads, which find the recall.
+            return isUsed(acceptKey, reader)
+                    ? new ApplyResult.Ready(SagaStarter.OUTDATED_REFUND_TOTAL)
+                    : keyLookup.task().apply(reader);
         });
     }
 }

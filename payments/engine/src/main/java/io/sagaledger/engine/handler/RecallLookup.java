@@ -11,6 +11,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRecall;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.FindRecall;
 import io.sagaledger.model.operation.transfer.GetRecallTotal;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -153,6 +154,20 @@ final class RecallLookup implements KeyScope {
                     ? openResult
                     : TransferQueries.showIfVisible(found, caller.principal());
         });
+    }
+
+    /** Returns whether the pacs.004 of {@code refund} has accepted a recall, with the key that it would give the refund. */
+    KeyUsage checkAcceptKey(CreateRefund refund, LongPredicate mightContain) {
+        Predicate<TransferRecord> hasReturnKey =
+                recall -> refund.key().equals(recall.getDetails().attributes().getReturnKey());
+        Saga open = findOpenRecall(refund.original());
+        if (open != null && hasReturnKey.test(open)) {
+            return KeyUsage.Known.USED;
+        }
+        Function<HistoryReader, List<TransferRecord>> search = prepareRecentSearch(refund.original());
+        return mightContain.test(hashOriginal(refund.original()))
+                ? new KeyUsage.Unknown(history -> search.apply(history).stream().anyMatch(hasReturnKey))
+                : KeyUsage.Known.UNUSED;
     }
 
     /** The result lists the ended recalls of {@code original} whose keys last, on any thread. */

@@ -232,7 +232,10 @@ final class SagaStarter {
             return false;
         }
         Saga recall = state.sagas.findOpenRecall(state.refunds.getKey(request.original()));
-        return (recall != null && recall.getState() == TransferState.HELD) || state.refunds.isUsedSinceRead(request);
+        // From level 6 the key check finds that accept, unless it repairs a loss and so has no key.
+        boolean mayHaveUnknownAccept = !state.context.getRules().storesReturnOutcomes() || !state.losses.isEmpty();
+        return (recall != null && recall.getState() == TransferState.HELD)
+                || (mayHaveUnknownAccept && state.refunds.isUsedSinceRead(request));
     }
 
     /**

@@ -17,11 +17,14 @@ import java.util.List;
 /**
  * Reads the unexpired outcome of {@code key}, or answers {@code transfer_not_found}. No client sees this operation.
  *
- * @param account selects its shard, or is 0 for the shard on which {@link StoreMessageOutcome} executes
+ * @param shard the shard to read, or {@link #CLAIM_SHARD}
  * @param creationMillis if not 0, an expired outcome with this {@code creationMillis} is found too, unless it is only in the archive
  */
-public record GetMessageOutcome(MessageKey key, long account, long creationMillis, boolean confirmed)
+public record GetMessageOutcome(MessageKey key, int shard, long creationMillis, boolean confirmed)
         implements Request.ForTransaction {
+    /** Selects the shard on which {@link StoreMessageOutcome} executes. */
+    public static final int CLAIM_SHARD = -1;
+
     public static final OperationSpec<GetMessageOutcome> SPEC = new OperationSpec<>(
             240,
             FeatureLevel.LEVEL_6,
@@ -34,7 +37,7 @@ public record GetMessageOutcome(MessageKey key, long account, long creationMilli
             List.of());
 
     public GetMessageOutcome(MessageKey key, boolean confirmed) {
-        this(key, 0, 0, confirmed);
+        this(key, CLAIM_SHARD, 0, confirmed);
     }
 
     @Override
@@ -44,7 +47,7 @@ public record GetMessageOutcome(MessageKey key, long account, long creationMilli
 
     @Override
     public int getShard(Sharding sharding) {
-        return account == 0 ? TransactionIds.getClaimShard(key.id(), sharding) : sharding.getShard(account);
+        return shard == CLAIM_SHARD ? TransactionIds.getClaimShard(key.id(), sharding) : shard;
     }
 
     @Override
@@ -55,13 +58,16 @@ public record GetMessageOutcome(MessageKey key, long account, long creationMilli
     @Override
     public void writeFields(ByteWriter writer) {
         key.writeTo(writer);
-        writer.writeVarLong(account);
+        writer.writeSignedVarLong(shard);
         writer.writeSignedVarLong(creationMillis);
         writer.writeBoolean(confirmed);
     }
 
     private static GetMessageOutcome readFields(ByteReader reader) {
         return new GetMessageOutcome(
-                MessageKey.readFrom(reader), reader.readVarLong(), reader.readSignedVarLong(), reader.readBoolean());
+                MessageKey.readFrom(reader),
+                (int) reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readBoolean());
     }
 }
