@@ -41,7 +41,7 @@ paths:
       description: >-
         Without ids, it lists the caller's accounts, or all for the operator, in an unspecified order. A sequence of
         pages has every account that existed at its start exactly once. The parameters participant, limit and cursor
-        cannot be combined with ids.
+        cannot be combined with ids. With ids, a payment in transit between two of the accounts counts in its payer's held.
       parameters:
         - $ref: '#/components/parameters/AccountIds'
         - $ref: '#/components/parameters/Consistency'
@@ -2586,8 +2586,8 @@ components:
         participant: {$ref: '#/components/schemas/ParticipantName'}
         currency: {$ref: '#/components/schemas/Currency'}
         amount: {type: integer, format: int64, nullable: true, description: Null without a cap.}
-        exposure: {type: integer, format: int64, description: 'The reserved amount plus the payments sent, less those received and the settled amount.'}
-        headroom: {type: integer, format: int64, nullable: true, description: 'The amount less the exposure, or null without a cap.'}
+        exposure: {type: number, multipleOf: 1, description: 'The reserved amount plus the payments sent, less those received and the settled amount. It can exceed 64 bits.'}
+        headroom: {type: number, multipleOf: 1, nullable: true, description: 'The amount less the exposure, or null without a cap. It can exceed 64 bits.'}
         reserved: {type: integer, format: int64, description: The payments in flight and the open holds.}
         settled: {type: integer, format: int64, description: The pay-ins less the payouts.}
     CapList:
