@@ -29,3 +29,5 @@ A second model found these by reading:
 
 - `OperationExecutor.tryRestart` repeats a refused refund or recall once even if its batch has closed, so that can start about 60 s later. `RetryingSubmitter` also sends the repetitions that it had already scheduled.
 - A batch counts only its own results as progress. A small one whose lines wait for 30 s twice now gets 429, where it used to finish later.
+
+`RetryingSubmitterTest.startsNoScheduledRepetitionAfterItsBatchHasClosed` shows the scheduled repetitions, and is expected to fail.

@@ -12,4 +12,4 @@ No run at that rate was without faults.
 
 ## Test
 
-None, because it needs a saturated 32-core host.
+None. Both suspects depend on real CPU time, which the simulator does not model, and a test of a guessed mechanism would not show this bug. It needs a saturated 32-core host.

@@ -11,4 +11,4 @@ Unknown. The nodes logged 17,399 timeouts of connections to the generator's endp
 
 ## Test
 
-None.
+None of its own, because its cause is unknown and may be the generator. The tests of [F861](F861-overload-expires-admitted-payments.md) and [F770](F770-endpoint-connections-run-out.md) show the two suspected mechanisms.

@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Runs {@code deploy/haproxy.cfg} in front of a mock node, which answers the first request for each path slowly. */
 @Timeout(120)
@@ -56,7 +59,7 @@ class HaproxyConfigTest {
     @TempDir
     private Path directory;
 
-    private volatile boolean failsChecksDuringBatch;
+    private volatile boolean failsChecksDuringRequest;
     private HttpServer node;
     private Process proxy;
     private int port;
@@ -65,9 +68,14 @@ class HaproxyConfigTest {
 
     /** Omits the lines that match {@code omittedPattern}, and those of TLS and of the other sites. */
     private void startProxy(String omittedPattern) throws Exception {
+        startProxy(omittedPattern, "");
+    }
+
+    private void startProxy(String omittedPattern, String addedDefault) throws Exception {
         startNode(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         port = LoopbackPorts.reservePort();
         String config = Files.readString(Path.of("../../deploy/haproxy.cfg"))
+                .replace("mode http", "mode http\n" + addedDefault)
                 .replace(":7000", ":" + port)
                 .replaceAll("(?m)^ *(server s[2-5]|default-server ssl) .*\n", "")
                 .replaceAll(omittedPattern, "")
@@ -170,7 +178,7 @@ class HaproxyConfigTest {
 
     @Test
     void keepsARunningBatchWhenItsNodeFailsTheHealthChecks() throws Exception {
-        failsChecksDuringBatch = true;
+        failsChecksDuringRequest = true;
         // An empty pattern omits nothing.
         startProxy("");
 
@@ -182,6 +190,20 @@ class HaproxyConfigTest {
                         _ -> requestedPaths.contains("/v1/batch"));
 
         assertThat(status).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F869", withExceptions = MultipleFailuresError.class)
+    void keepsARunningRequestWhenItsNodeAnswersTheHealthChecksWith503() throws Exception {
+        failsChecksDuringRequest = true;
+        // A pause of this process cannot make a check time out.
+        startProxy("", "  timeout check 60s");
+
+        int status = sendRequest(client, port, "/v1/cluster/moves")
+                .exceptionally(_ -> 0)
+                .join();
+
+        assertAll(() -> assertThat(status).isEqualTo(200));
     }
 
     private static CompletableFuture<Integer> sendRequest(HttpClient client, int port, String path) {
@@ -203,8 +225,7 @@ class HaproxyConfigTest {
                 }
             }
             exchange.getRequestBody().readAllBytes();
-            boolean failsCheck =
-                    failsChecksDuringBatch && path.equals("/readyz") && requestedPaths.contains("/v1/batch");
+            boolean failsCheck = failsChecksDuringRequest && path.equals("/readyz") && !requestedPaths.isEmpty();
             exchange.sendResponseHeaders(failsCheck ? 503 : 200, -1);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

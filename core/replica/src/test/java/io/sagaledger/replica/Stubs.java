@@ -153,7 +153,7 @@ public final class Stubs {
     }
 
     @SuppressWarnings("unchecked")
-    private static void runRead(Object[] arguments) {
+    public static void runRead(Object[] arguments) {
         ((Consumer<Object>) arguments[2]).accept(((Function<Object, Object>) arguments[1]).apply(null));
     }
 

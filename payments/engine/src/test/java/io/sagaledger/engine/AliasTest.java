@@ -5,9 +5,11 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SHARDING;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.table.AliasTable;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.AliasHasher;
 import io.sagaledger.model.AliasType;
@@ -23,6 +25,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetUsage;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.alias.DeleteAlias;
 import io.sagaledger.model.operation.alias.GetAlias;
@@ -43,6 +46,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AliasTest {
     private static final int PAYER_SHARD = 0;
@@ -123,6 +128,28 @@ class AliasTest {
         assertThat(executeWrite(receiver, createMove())).isInstanceOf(Response.Alias.class);
 
         assertThat(cluster.submitRequest(sender, createPayment("key", old))).isEqualTo(Problems.STALE_ALIAS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F866", withExceptions = MultipleFailuresError.class)
+    void keepsAcceptingAnAttestationAfterClosuresInEveryBucketOfItsShard() {
+        Response.AliasAttestation old = resolveAlias();
+        closeAccountsInEveryBucket();
+
+        Response response = cluster.submitRequest(sender, createPayment("key", old));
+
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
+    }
+
+    private void closeAccountsInEveryBucket() {
+        List<Request> closures = new ArrayList<>();
+        for (long account = 1_000; closures.size() < 1_000; ) {
+            account = TestCluster.findAccountId(ALIAS_SHARD, account + 1);
+            cluster.createAccount(account, "receiver", 0);
+            closures.add(new UpdateAccount(account, AccountStatus.CLOSED, null));
+        }
+        closures.forEach(closure -> cluster.submitRequest(receiver, closure));
+        assertThat(executeWrite(receiver, closures.getLast())).isInstanceOf(Response.Account.class);
     }
 
     @Test

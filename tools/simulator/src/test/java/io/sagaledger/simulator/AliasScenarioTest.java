@@ -3,6 +3,7 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.AliasType;
@@ -14,11 +15,13 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.alias.CreateAlias;
+import io.sagaledger.model.operation.alias.ResolveAlias;
 import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AliasScenarioTest {
     private static final int OPERATOR_ID = Principal.OPERATOR.participantId();
@@ -84,10 +89,7 @@ class AliasScenarioTest {
 
     @Test
     void paysAnAliasAgainAfterItsMoveHasTimedOut() {
-        AliasHash alias = Stream.generate(() -> createAliases(1).getFirst())
-                .filter(hash -> hash.getShard(scenario.cluster.getTopology().sharding()) == 1)
-                .findFirst()
-                .orElseThrow();
+        AliasHash alias = createAliasInShard(1);
         scenario.cluster.getChannelStalls().stallChannel(1, 5, 6 * SECOND);
 
         assertThat(scenario.awaitError(
@@ -98,6 +100,36 @@ class AliasScenarioTest {
                         .payee())
                 .isEqualTo(payee);
         scenario.close();
+    }
+
+    @Test
+    @ExpectedToFail(value = "F868", withExceptions = MultipleFailuresError.class)
+    void paysAnAliasAfterTheSiteOfItsMoveHasFailed() {
+        AliasHash alias = createAliasInShard(1);
+        scenario.runFor(SECOND);
+        scenario.cluster.getChannelStalls().stallChannel(1, 5, 2 * SECOND);
+        var _ = scenario.submitRequest("s5n1", fenceWrite(new UpdateAlias(alias, newPayee, OPERATOR_ID)));
+        scenario.runUntil(
+                () -> ((Response.AliasAttestation)
+                                scenario.executeRequest("s3n1", new ResolveAlias(alias, false, false)))
+                        .equals(Response.AliasAttestation.ofRetryOnly(payee, OPERATOR_ID)),
+                SECOND);
+        Operation payment = scenario.submitRequest("s3n1", createPayment(accounts.getFirst(), alias));
+        // The move waits for the stalled channel, and renews its fence meanwhile.
+        scenario.runFor(SECOND);
+
+        scenario.getNodes("s5n1", "s5n2").forEach(SimulatedNode::crashProcess);
+        Response response = scenario.awaitResponse(payment);
+
+        scenario.close();
+        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
+    }
+
+    private AliasHash createAliasInShard(int shard) {
+        return Stream.generate(() -> createAliases(1).getFirst())
+                .filter(hash -> hash.getShard(scenario.cluster.getTopology().sharding()) == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     private long countStaleAttestations() {

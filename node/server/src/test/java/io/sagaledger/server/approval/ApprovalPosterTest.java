@@ -2,6 +2,7 @@ package io.sagaledger.server.approval;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -58,6 +59,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class ApprovalPosterTest {
@@ -154,6 +157,22 @@ class ApprovalPosterTest {
 
         assertThat(posts).hasSize(2);
         assertThat(posts.getLast().clientPort()).isEqualTo(posts.getFirst().clientPort());
+    }
+
+    @Test
+    @ExpectedToFail(value = "F770", withExceptions = MultipleFailuresError.class)
+    void keepsAnIdleConnectionAtTheLimitOfDescriptorsDespiteAnExpiredPost() throws IOException {
+        maxConnectionCount = 1;
+        replacePoster(Duration.ofMinutes(5), _ -> true);
+        String url = serveResponse(200, APPROVED_LINE);
+        poster.sendPost(createPost("first", url, Long.MAX_VALUE)).join();
+
+        assertFailure(createPost("second", url, System.nanoTime()), "lines expired");
+        poster.sendPost(createPost("first", url, Long.MAX_VALUE)).join();
+
+        assertThat(posts).hasSize(2);
+        assertAll(() -> assertThat(posts.getLast().clientPort())
+                .isEqualTo(posts.getFirst().clientPort()));
     }
 
     @Test
