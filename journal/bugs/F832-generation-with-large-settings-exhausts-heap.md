@@ -30,6 +30,8 @@ None of these changes what apply computes or any encoding, so they work at level
 - The control shard asks for 4 MiB of descriptions at a time (`ReconciliationDriver`).
 - A broadcast is encoded once, equal bytes are decoded once, and the decoder builds its indexes at once.
 
+From level 6, the jump is a message of a few bytes (`SettingsVersionJump`) if every shard has confirmed the current settings.
+
 | Option | Result |
 |---|---|
 | Only a smaller message at a new level | A halted cluster cannot finalize |
@@ -49,4 +51,4 @@ The settings still have no size limit, and the state limit does not count their 
 
 ## Tests
 
-`LargeMessageTest`. Its tests of the copies and of the pacing failed before the fix. The limit on descriptions has no test of its own.
+`LargeMessageTest`. Its tests of the copies and of the pacing failed before the fix. The limit on descriptions has no test of its own. `SettingsVersionJumpTest` covers the message of level 6.

@@ -216,12 +216,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 state.settings.applyChange(write);
                 state.caps.onSettingsChange(write, getSettings());
             }
-            case Message.SettingsSnapshot(Settings snapshot) -> {
-                new SuspensionBarrier(state).onSettingsSnapshot(snapshot);
-                state.settings.applySnapshot(snapshot);
-                state.allowance.onSettingsSnapshot();
-                state.caps.onSettingsSnapshot(getSettings());
-            }
+            case Message.SettingsSnapshot(Settings snapshot) -> replaceSettings(snapshot);
+            case Message.SettingsVersionJump(long version, int featureLevel) ->
+                replaceSettings(getSettings().withVersion(version).withFeatureLevel(featureLevel));
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.Barrier barrier -> state.barriers.applyBarrier(sourceShard, barrier);
             case Message.BarrierReply reply -> new SuspensionBarrier(state).applyBarrierReply(sourceShard, reply);
@@ -250,6 +247,13 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 state.getIssuancePool(reply.currency()).applyRecountReply(reply);
         }
         finishCommand();
+    }
+
+    private void replaceSettings(Settings snapshot) {
+        new SuspensionBarrier(state).onSettingsSnapshot(snapshot);
+        state.settings.applySnapshot(snapshot);
+        state.allowance.onSettingsSnapshot();
+        state.caps.onSettingsSnapshot(getSettings());
     }
 
     @Override

@@ -1,38 +1,45 @@
 package io.sagaledger.engine;
 
-import static io.sagaledger.engine.TestCluster.SHARDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.message.Message;
-import io.sagaledger.model.Response;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.machine.Principal;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsVersionJumpTest {
-    @Test
-    void answersAChangeThatIsConfirmedTogetherWithTheJumpBeforeIt() {
-        var cluster = new TestCluster();
-        int controlShard = SHARDING.getControlShard();
-        cluster.prepareRollback(controlShard).run();
-        cluster.applyEntry(
-                controlShard, replica -> replica.machine.getChannelReconciler().applyCompletion());
-        // No version is issued before its time.
-        cluster.advanceTime(1_000);
-        CompletableFuture<Response> response =
-                cluster.startRequest(Principal.OPERATOR, new PutFee("EUR", new Settings.FeeSchedule(1, 0)));
-        long version = cluster.getOwner(controlShard).machine.getSettings().version();
-        assertThat(response).isNotDone();
+    private static final int CONTROL_SHARD = TestCluster.SHARDING.getControlShard();
 
-        for (int shard = 0; shard < SHARDING.shardCount(); shard++) {
-            int sourceShard = shard;
-            cluster.applyEntry(
-                    controlShard,
-                    replica -> replica.machine.applyMessage(sourceShard, new Message.SettingsConfirmation(version)));
+    @ParameterizedTest
+    @CsvSource({"6,true,false", "6,false,true", "5,true,true"})
+    void sendsTheWholeSettingsOnlyIfAShardMayDifferOrBelowLevel6(
+            int level, boolean isConfirmed, boolean expectsSnapshot) {
+        TestCluster cluster = TestCluster.createAtLevel(level);
+        cluster.createParticipant("first", null);
+        var _ = cluster.startRequest(Principal.OPERATOR, new PutParticipant("second", Patch.ofAbsent(), "secret"));
+        if (isConfirmed) {
+            cluster.deliverAllMessages();
         }
+        cluster.advanceTime(60_000);
+        cluster.startEpoch(cluster.getTimeMillis());
 
-        assertThat(response).isCompletedWithValueMatching(Response.SettingsExcerpt.class::isInstance);
+        cluster.applyEntry(
+                CONTROL_SHARD, replica -> replica.machine.getChannelReconciler().applyCompletion());
+
+        assertThat(cluster.getOwner(CONTROL_SHARD).outbox.stream()
+                        .map(sent -> MessageCodec.readMessage(new ByteReader(sent.bytes())))
+                        .anyMatch(Message.SettingsSnapshot.class::isInstance))
+                .isEqualTo(expectsSnapshot);
+        cluster.deliverAllMessages();
+        Settings expected = cluster.getOwner(CONTROL_SHARD).machine.getSettings();
+        assertThat(expected.version()).isGreaterThan(Settings.FIRST_RECOVERED_VERSION);
+        for (int shard = 0; shard < TestCluster.SHARDING.shardCount(); shard++) {
+            assertThat(cluster.getOwner(shard).machine.getSettings()).isEqualTo(expected);
+        }
     }
 }

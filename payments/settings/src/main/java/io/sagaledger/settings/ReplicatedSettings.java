@@ -227,8 +227,15 @@ public final class ReplicatedSettings {
     }
 
     private void jumpToVersion(long version) {
+        // A shard that has lost confirmed changes gets the whole settings when its channel is reset, before any jump
+        // that it applies.
+        boolean isConfirmed = getEnforcedVersion() == settings.version();
         replaceSettings(settings.withVersion(version));
-        outputs.broadcastSnapshot(settings);
+        if (isConfirmed) {
+            outputs.broadcastVersionJump(settings);
+        } else {
+            outputs.broadcastSnapshot(settings);
+        }
     }
 
     private void replaceSettings(Settings replacement) {

@@ -12,6 +12,9 @@ public interface SettingsOutputs {
     /** Sends the control shard's whole settings to every account shard. */
     void broadcastSnapshot(Settings settings);
 
+    /** Like {@link #broadcastSnapshot}, if each account shard has {@code settings} except for their version and feature level. */
+    void broadcastVersionJump(Settings settings);
+
     /** Tells the control shard that this account shard has applied {@code version}. */
     void sendConfirmation(long version);
 

@@ -367,6 +367,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether shards that have confirmed the current settings get only the new version of a jump, instead of the whole settings. */
+    public boolean sendsVersionJumps() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

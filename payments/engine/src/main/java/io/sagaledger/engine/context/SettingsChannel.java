@@ -27,6 +27,15 @@ public record SettingsChannel(MachineContext context, BooleanSupplier canConfirm
     }
 
     @Override
+    public void broadcastVersionJump(Settings settings) {
+        if (context.getRules().sendsVersionJumps()) {
+            context.broadcastMessage(new Message.SettingsVersionJump(settings.version(), settings.featureLevel()));
+        } else {
+            broadcastSnapshot(settings);
+        }
+    }
+
+    @Override
     public void sendConfirmation(long version) {
         if (canConfirm.getAsBoolean()) {
             context.sendMessage(context.getSharding().getControlShard(), new Message.SettingsConfirmation(version));

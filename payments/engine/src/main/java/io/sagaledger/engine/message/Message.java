@@ -66,6 +66,9 @@ public sealed interface Message extends MachineMessage {
     /** Replaces a shard's settings, after it or the control shard lost changes. */
     record SettingsSnapshot(Settings settings) implements Message {}
 
+    /** Like a {@link SettingsSnapshot} of the receiver's own settings with {@code version} and {@code featureLevel}. */
+    record SettingsVersionJump(long version, int featureLevel) implements Message {}
+
     record SettingsConfirmation(long version) implements Message {}
 
     /** Asks the control shard to raise the allowance of a quota by at least {@code count}. */

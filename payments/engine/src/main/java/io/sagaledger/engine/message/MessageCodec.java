@@ -42,6 +42,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int QUOTA_RETURN = 24;
     private static final int QUOTA_REQUEST_WITH_COUNT = 25;
     private static final int QUOTA_ACTIVITY = 26;
+    private static final int SETTINGS_VERSION_JUMP = 27;
     private static final int REPEAT_CREDIT = 30;
     private static final int REPEAT_RESULT = 31;
     private static final int RECOUNT_REQUEST = 32;
@@ -127,6 +128,11 @@ public final class MessageCodec implements RecordFormat<Message> {
             case Message.SettingsSnapshot(Settings settings) -> {
                 writer.writeByte(SETTINGS_SNAPSHOT);
                 settings.writeTo(writer);
+            }
+            case Message.SettingsVersionJump(long version, int featureLevel) -> {
+                writer.writeByte(SETTINGS_VERSION_JUMP);
+                writer.writeVarLong(version);
+                writer.writeVarLong(featureLevel);
             }
             case Message.SettingsConfirmation(long version) -> {
                 writer.writeByte(SETTINGS_CONFIRMATION);
@@ -245,6 +251,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case ALLOWANCE_REQUEST ->
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());
+            case SETTINGS_VERSION_JUMP -> new Message.SettingsVersionJump(reader.readVarLong(), reader.readVarInt());
             case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(SettingsCache.SHARED.readSettings(reader));
             case MISSING_LEG ->
                 new Message.MissingLeg(TransferId.readFrom(reader), TransferId.readFrom(reader), reader.readBoolean());
