@@ -91,6 +91,36 @@ class SnapshotCopyTest {
     }
 
     @Test
+    void findsNoRecentRecordThatAnInstalledOneHasReplaced() throws IOException {
+        cluster = new TestCluster(1, 3);
+        source = new TestReplica(cluster.nodes.get(0));
+        receiver = new TestReplica(cluster.nodes.get(1));
+        byte[] noContent = {};
+        for (TestReplica replica : List.of(source, receiver)) {
+            replica.node.store.appendIndexedRow(-1, 1, new long[] {1}, 1, noContent);
+        }
+        source.node.store.appendIndexedRow(-1, 1, new long[] {2}, 1, noContent);
+        source.applyEntries(1);
+        source.writeCheckpoint();
+        List<Long> newestVersions = new ArrayList<>();
+
+        receiver.node.store.installSnapshot(
+                0,
+                0,
+                TestReplica::restoreOffsets,
+                _ -> newestVersions.add(receiver.node.store.findRecentRecords(-1).stream()
+                        .map(record -> record.row()[0])
+                        .findFirst()
+                        .orElse(0L)),
+                () -> newestVersions.add(-1L));
+        cluster.runUntil(() -> !newestVersions.isEmpty());
+
+        assertThat(newestVersions.getFirst())
+                .as("the newest version, or 0 for none")
+                .isIn(0L, 2L);
+    }
+
+    @Test
     void copiesOnlyMissingHistory() {
         receiver.applyEntries(900);
         assertThat(receiver.installSnapshot(0)).isTrue();

@@ -188,7 +188,7 @@ final class TestReplica {
                 .isTrue();
     }
 
-    private static List<Long> restoreOffsets(LogPosition position, Supplier<ByteReader> chunks) {
+    static List<Long> restoreOffsets(LogPosition position, Supplier<ByteReader> chunks) {
         List<Long> state = new ArrayList<>();
         while (state.size() < position.index()) {
             ByteReader chunk = chunks.get();

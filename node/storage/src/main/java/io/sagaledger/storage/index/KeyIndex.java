@@ -61,6 +61,9 @@ public final class KeyIndex {
     /** The offset below which all keys have expired. */
     private long firstKeyOffset;
 
+    /** The end of the history of the last installed snapshot, whose runs can have newer records than the tables before it. */
+    private long installedEndOffset;
+
     /** For how much longer summaries are cached if no probe arrives. */
     private int remainingCacheSeconds;
 
@@ -183,7 +186,9 @@ public final class KeyIndex {
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
         recentOffsets.elementsCount = 0;
         collectOffsets(activeTable, fingerprint);
-        if (recentOffsets.isEmpty() && tables.size() > 1) {
+        if (recentOffsets.isEmpty()
+                && tables.size() > 1
+                && tables.get(tables.size() - 2).getStartOffset() >= installedEndOffset) {
             collectOffsets(tables.get(tables.size() - 2), fingerprint);
         }
         Arrays.sort(recentOffsets.buffer, 0, recentOffsets.size());
@@ -206,6 +211,7 @@ public final class KeyIndex {
 
     /** Adds the runs of an installed snapshot, which has extended the history from {@code previousEndOffset}. */
     public void adoptRuns(long previousEndOffset, List<Run> installedRuns) {
+        installedEndOffset = history.getNextOffset();
         writeAllTables(previousEndOffset);
         replaceRuns(List.of(), installedRuns);
         startMaintenance();
