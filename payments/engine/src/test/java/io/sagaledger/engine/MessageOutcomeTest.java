@@ -5,6 +5,7 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.engine.table.EarlyRejections;
 import io.sagaledger.model.AliasHash;
@@ -19,6 +20,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransactionIdState;
+import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.alias.CreateAlias;
@@ -26,6 +28,7 @@ import io.sagaledger.model.operation.alias.DeleteAlias;
 import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
+import io.sagaledger.model.operation.transaction.GetClaim;
 import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
 import io.sagaledger.model.operation.transaction.TransferOutcomes;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -35,17 +38,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** All copies of a request with a transaction id have one outcome. */
 class MessageOutcomeTest {
     private static final long SECOND_PAYER = TestCluster.findAccountId(2, 100);
     private static final long THIRD_PAYER = TestCluster.findAccountId(1, 200);
     private static final long AMOUNT = 100;
-    private static final String ID = "TX-1";
+    private static final String ID = IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "TX-" + index)
+            .filter(id -> TransactionIds.getClaimShard(PackedKey.of(id), TestCluster.SHARDING) == 2)
+            .findFirst()
+            .orElseThrow();
     private static final AliasHash ALIAS = new AliasHash(1, 2);
     private static final IsoData LEVEL_5_ISO =
             new IsoData("M1", 8, null, new UUID(1, 2), null, null, null, false, new byte[0]);
@@ -81,7 +91,7 @@ class MessageOutcomeTest {
 
         assertThat(send(message)).isEqualTo(rejection);
         assertThat(send(message)).isEqualTo(rejection);
-        advanceLogs(Duration.ofHours(24));
+        advanceLogs(Duration.ofDays(1));
         assertThat(send(message)).isEqualTo(rejection);
         cluster.assertBalances(PAYER, 1_000, 0);
     }
@@ -136,7 +146,7 @@ class MessageOutcomeTest {
         return createPayment(
                 PAYER,
                 iso.withCreationMillis(
-                        cluster.getTimeMillis() + Duration.ofHours(48).toMillis()));
+                        cluster.getTimeMillis() + Duration.ofDays(2).toMillis()));
     }
 
     @Test
@@ -253,9 +263,9 @@ class MessageOutcomeTest {
     void paysAnAliasOnlyAtTheCreditorAgent(int level) {
         createAccounts(TestCluster.createAtLevel(level));
         changeAlias(receiver, new CreateAlias(ALIAS, PAYEE, receiver.participantId()));
-        TestWorker worker = start(createPayeeAliasPayment("TX-2", receiver));
+        TestWorker worker = start(createPayeeAliasPayment("A", receiver));
 
-        assertThat(pay(createPayeeAliasPayment("TX-3", sender)).reason()).isEqualTo(Reason.PAYEE_NOT_FOUND);
+        assertThat(pay(createPayeeAliasPayment("B", sender)).reason()).isEqualTo(Reason.PAYEE_NOT_FOUND);
         assertThat(worker.awaitTransfer().attributes().iso())
                 .as("what release 0.5.0 decodes")
                 .isEqualTo(LEVEL_5_ISO);
@@ -280,13 +290,23 @@ class MessageOutcomeTest {
     }
 
     @Test
-    void repairsAMissingDebitAfterThePayersAliasHasMoved() {
+    void readsNoExpiredClaimForAPaymentFromAMovedAlias() {
         createAlias(PAYER);
-        Runnable rollback = cluster.prepareRollback(0);
-        pay(createAliasPayment(ISO));
-        rollback.run();
-        cluster.reconcileShards(0, 1);
-        cluster.reconcileShards(0, 2);
+        moveAlias(SECOND_PAYER);
+        TestWorker worker = start(createAliasPayment(ISO));
+
+        assertThat(worker.awaitTransfer().state()).isEqualTo(TransferState.COMPLETED);
+
+        assertThat(worker.executedRequests)
+                .filteredOn(GetClaim.class::isInstance)
+                .isNotEmpty()
+                .allMatch(read -> ((GetClaim) read).skipsExpired());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsAMissingDebitAfterThePayersAliasHasMoved(boolean losesClaim) {
+        loseDebit(losesClaim);
         moveAlias(SECOND_PAYER);
 
         assertThat(reject(createAliasPayment(ISO)))
@@ -299,6 +319,31 @@ class MessageOutcomeTest {
         assertThat(repaired.state()).isEqualTo(TransferState.COMPLETED);
         cluster.assertBalances(PAYER, 1_000 - AMOUNT, 0);
         cluster.assertBalances(PAYEE, AMOUNT, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F846", withExceptions = MultipleFailuresError.class)
+    void repairsAMissingDebitLongAfterThePayersAliasHasMoved() {
+        loseDebit(false);
+        moveAlias(SECOND_PAYER);
+        advanceLogs(Duration.ofDays(2));
+
+        Response.Transfer retry = pay(createAliasPayment(ISO));
+
+        assertAll(() -> assertThat(retry.payer()).isEqualTo(PAYER));
+    }
+
+    private void loseDebit(boolean losesClaim) {
+        createAlias(PAYER);
+        List<Runnable> rollbacks =
+                List.of(cluster.prepareRollback(0), losesClaim ? cluster.prepareRollback(2) : () -> {});
+        pay(createAliasPayment(ISO));
+        rollbacks.forEach(Runnable::run);
+        cluster.reconcileShards(0, 1);
+        cluster.reconcileShards(0, 2);
+        if (losesClaim) {
+            cluster.reconcileShards(2, 1);
+        }
     }
 
     @Test

@@ -8,15 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A forced recovery loses both the debit of a payment and the claim of its transaction id. */
 class MissingDebitLookupTest {
     private final RecoveryFixture fixture = new RecoveryFixture();
 
     @Test
-    @ExpectedToFail(value = "F922", withExceptions = MultipleFailuresError.class)
     void reportsTheMissingDebitOfALostId() {
         String id = RecoveryFixture.findId(0);
         fixture.loseWrites(0, () -> fixture.startPayment(PAYER, id).awaitTransfer());

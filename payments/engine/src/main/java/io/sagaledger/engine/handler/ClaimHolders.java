@@ -34,7 +34,7 @@ import java.util.function.Predicate;
 
 /** Gives the sagas of this shard the claims of their transaction ids, and finds the transfer that holds a claim. */
 public final class ClaimHolders {
-    private static final Response.Problem RECONCILIATION_IN_PROGRESS = new Response.Problem(
+    static final Response.Problem RECONCILIATION_IN_PROGRESS = new Response.Problem(
             ErrorCode.NO_QUORUM,
             "The payer's shard is being reconciled after a forced recovery. The request had no effect.");
     private static final Response.Problem LOST_HOLDER = Response.Problem.ofMissingDebit(
@@ -195,6 +195,7 @@ public final class ClaimHolders {
             return RECONCILIATION_IN_PROGRESS;
         }
         boolean isLost = state.losses.listByKeyHash(keyHash).stream()
+                .filter(loss -> loss.state() != Loss.State.RETRIED)
                 .map(Loss::transfer)
                 .anyMatch(lost -> lost.debitMissing()
                         && (principal.canAccess(claim.participantId())

@@ -57,6 +57,7 @@ import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.FindMissingDebit;
 import io.sagaledger.model.operation.transaction.GetClaim;
 import io.sagaledger.model.operation.transaction.GetMessageOutcome;
 import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
@@ -168,6 +169,7 @@ public final class OperationHandlers {
         addHandler(ResolveClaim.SPEC, claimHolders::resolveClaim);
         addHandler(StoreMessageOutcome.SPEC, outcomes::storeOutcome);
         addHandler(GetMessageOutcome.SPEC, outcomes::getOutcome);
+        addHandler(FindMissingDebit.SPEC, new MissingDebitSearch(state)::findMissingDebit);
         addHandler(RequestOutcomeNotice.SPEC, claimHolders::requestNotice);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);

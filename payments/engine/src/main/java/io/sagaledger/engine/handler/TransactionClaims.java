@@ -183,11 +183,15 @@ final class TransactionClaims implements KeyScope {
         if (recent != null) {
             return new ApplyResult.Ready(recent);
         }
+        // The other shards restore the claims that a forced recovery has lost.
+        Response.Problem absence = request.confirmed() && !state.awaitedPeers.isEmpty()
+                ? ClaimHolders.RECONCILIATION_IN_PROGRESS
+                : Problems.TRANSFER_NOT_FOUND;
         if (request.skipsExpired()) {
             Function<HistoryReader, Response.@Nullable Claim> lookup = prepareLookup(participantId, id);
             return new ApplyResult.Deferred(reader -> {
                 Response.Claim claim = lookup.apply(reader);
-                return new ApplyResult.Ready(claim == null ? Problems.TRANSFER_NOT_FOUND : claim);
+                return new ApplyResult.Ready(claim == null ? absence : claim);
             });
         }
         return new ApplyResult.Deferred(reader -> {
@@ -196,7 +200,7 @@ final class TransactionClaims implements KeyScope {
                 Response.Claim match = ClaimRecord.readIfMatching(record, participantId, id, Long.MIN_VALUE);
                 return match != null && remainingSkipCount[0]-- == 0 ? match : null;
             });
-            return new ApplyResult.Ready(claim == null ? Problems.TRANSFER_NOT_FOUND : claim);
+            return new ApplyResult.Ready(claim == null ? absence : claim);
         });
     }
 }

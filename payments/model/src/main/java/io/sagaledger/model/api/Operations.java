@@ -62,6 +62,7 @@ import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
+import io.sagaledger.model.operation.transaction.FindMissingDebit;
 import io.sagaledger.model.operation.transaction.GetClaim;
 import io.sagaledger.model.operation.transaction.GetMessageOutcome;
 import io.sagaledger.model.operation.transaction.RequestOutcomeNotice;
@@ -114,6 +115,7 @@ public final class Operations {
             StoreMessageOutcome.SPEC,
             GetMessageOutcome.SPEC,
             RequestOutcomeNotice.SPEC,
+            FindMissingDebit.SPEC,
             CreateTransferGroup.SPEC,
             GetTransferGroup.SPEC,
             AwaitGroupMovements.SPEC,

@@ -1,5 +1,6 @@
 package io.sagaledger.model.operation.transaction;
 
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
@@ -63,20 +64,46 @@ public record TransactionLookup(
      * @param awaitsWindowEnd whether a confirmed {@code transfer_not_found} must be final for that claim
      */
     public void findCurrentHolder(boolean awaitsWindowEnd, BiConsumer<Response.@Nullable Claim, Response> callback) {
+        BiConsumer<Response.@Nullable Claim, Response> finish = (claim, holder) -> {
+            if (Problems.isTransferNotFound(holder)) {
+                findMissingDebit(FindMissingDebit.FIRST_CURSOR, false, callback);
+            } else {
+                callback.accept(claim, holder);
+            }
+        };
         submitter.accept(new GetClaim(participant, participantId, transactionId, 0, confirmed, true), response -> {
             if (!(response instanceof Response.Claim claim)) {
-                callback.accept(null, response);
+                finish.accept(null, response);
                 return;
             }
             submitter.accept(new FindClaimHolder(claim, transactionId, 0, confirmed, false), holder -> {
                 if (awaitsWindowEnd && Problems.isTransferNotFound(holder)) {
                     submitter.accept(
                             new FindClaimHolder(claim, transactionId, claim.getWindowEndMillis(), confirmed, false),
-                            finalHolder -> callback.accept(claim, finalHolder));
+                            finalHolder -> finish.accept(claim, finalHolder));
                 } else {
-                    callback.accept(claim, holder);
+                    finish.accept(claim, holder);
                 }
             });
+        });
+    }
+
+    /** Reads one page at a time, which bounds the memory of a lookup. */
+    private void findMissingDebit(
+            long cursor, boolean detectsRefunds, BiConsumer<Response.@Nullable Claim, Response> callback) {
+        submitter.accept(new FindMissingDebit(cursor, participant, participantId, transactionId), response -> {
+            switch (response) {
+                case Response.Claim claim ->
+                    submitter.accept(
+                            new FindClaimHolder(claim, transactionId, 0, confirmed, detectsRefunds),
+                            holder -> callback.accept(claim, holder));
+                case Response.KeyMatchPage page
+                when page.nextCursor() != 0 -> findMissingDebit(page.nextCursor(), detectsRefunds, callback);
+                // Level 5 answers with a conflict.
+                case Response.Problem problem
+                when confirmed && problem.code() != ErrorCode.CONFLICT -> callback.accept(null, problem);
+                default -> callback.accept(null, Problems.TRANSFER_NOT_FOUND);
+            }
         });
     }
 
@@ -84,6 +111,16 @@ public record TransactionLookup(
             int skipCount, boolean detectsRefunds, Predicate<Response.Transfer> filter, Consumer<Response> callback) {
         submitter.accept(
                 new GetClaim(participant, participantId, transactionId, skipCount, confirmed, false), response -> {
+                    if (Problems.isTransferNotFound(response)) {
+                        findMissingDebit(
+                                FindMissingDebit.FIRST_CURSOR,
+                                detectsRefunds,
+                                (_, holder) -> callback.accept(
+                                        holder instanceof Response.Transfer transfer && !filter.test(transfer)
+                                                ? Problems.TRANSFER_NOT_FOUND
+                                                : holder));
+                        return;
+                    }
                     if (!(response instanceof Response.Claim claim)) {
                         callback.accept(response);
                         return;
