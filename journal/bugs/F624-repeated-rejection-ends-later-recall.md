@@ -10,7 +10,7 @@ A camt.029 names the payment, and `ReturnTranslator` rejected its latest recall.
 
 A rejected recall stores the `CxlStsId`, or else the id of the message, where an accepted one stores the key of its pacs.004. A repetition is answered with that recall.
 
-A camt.029 that has rejected nothing, because it was lost or its recall had ended, leaves no trace. If it is sent again after another recall has opened, it is that bank's first rejection and counts.
+A camt.029 that has rejected nothing, because it was lost or its recall had ended, left no trace; that was [F815](F815-rejection-without-effect-ends-later-recall.md).
 
 ## Test
 

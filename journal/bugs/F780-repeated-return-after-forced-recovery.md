@@ -17,9 +17,11 @@ A recall whose accept was lost is marked as such, and any pacs.004 of its amount
 |---|---|
 | Put the key into the credit | It changes the channels' and the history's formats. |
 | Reject such a message | The usual case, the repetition, would get `RJCT` for money that has moved. |
+| Use the stored outcomes of level 6 | The same recovery can lose them, so a message without one may still be the repetition. |
+| Give the lost accept to the first message that matches it | If two recalls of a payment lose equal accepts, only the newer is found, and the second repetition would pay again. |
 
 If the whole recall was lost, a repetition before the payment's next recall still gets `RJCT`, and moves nothing.
 
 ## Test
 
-`RecallRecoveryTest.returnsOnceIfAPaymentReturnThatLostItsDebitIsRepeated` and `returnsOnceIfAPaymentReturnRepairsItsRecall`.
+`RecallRecoveryTest.returnsOnceIfAPaymentReturnThatLostItsDebitIsRepeated` and `returnsOnceIfAPaymentReturnRepairsItsRecall`. `paysAnotherReturnWithTheAmountOfALostAccept` is the expected failure.
