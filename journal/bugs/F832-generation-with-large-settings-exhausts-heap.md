@@ -44,6 +44,7 @@ The changes were measured together, on a host with a load of 60 to 90 on 32 core
 |---|---|
 | Data on which 0.5.0 had halted, four sites | Audit and a settings write after 25 s, with the stored balance. No full collection; at most 401 MB after a collection. |
 | A forced recovery with three empty disks, in which all shards lose a change. It preceded the faster decoder. | 100 s, mostly for installing snapshots. No node exited, but one had four full collections. |
+| The same with the faster decoder, twice | 60 and 54 s. At most one full collection per node; in the second run it left 226 MB, of which 72 MB were log entries. |
 
 Cost: a shard gets large settings later than before, so a settings write after a generation waits longer.
 
