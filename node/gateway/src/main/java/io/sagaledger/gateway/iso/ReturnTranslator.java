@@ -66,7 +66,9 @@ final class ReturnTranslator {
 
     /** A forced recovery can lose the binding of a paid return together with its payment. Only the shard that has paid still knows it then. */
     private void confirmMiss(View problem, RouteCall search) {
-        if (!binding.storesOutcomes() || !Problems.isTransferNotFound((Response) problem)) {
+        boolean isPaymentMissing =
+                problem instanceof Response.Problem miss && (Problems.isTransferNotFound(miss) || miss.awaitsRepair());
+        if (!binding.storesOutcomes() || !isPaymentMissing) {
             search.sendView(problem);
             return;
         }
