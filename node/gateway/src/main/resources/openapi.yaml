@@ -670,7 +670,8 @@ paths:
       tags: [operator]
       summary: Book a loss to its payer or to another account (operator)
       description: >-
-        Answers with a deposit for a missing credit, or a withdrawal for a missing debit. The total issued does not change.
+        Answers with a deposit for a missing credit, or a withdrawal for a missing debit, whose other party is the payee of the loss.
+        It counts in the positions. The total issued does not change.
         If that transfer is compensated, the loss stays listed. Otherwise a repeated call returns it again, whatever its account.
       parameters:
         - $ref: '#/components/parameters/TransferId'
@@ -2135,8 +2136,8 @@ components:
           nullable: true
           description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant. That of a recall is shown to its requester.
         transaction_id: {$ref: '#/components/schemas/TransactionId'}
-        payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
-        payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal or an unknown payee_alias.}
+        payer: {type: integer, format: int64, nullable: true, description: Null for a fee sweep and for a deposit that books no loss.}
+        payee: {type: integer, format: int64, nullable: true, description: Null for an unknown payee_alias and for a withdrawal that books no loss.}
         payer_alias_hash: {type: string, description: The hash of the request's payer_alias.}
         payee_alias_hash: {type: string, description: The hash of the request's payee_alias.}
         payer_participant: {type: string, nullable: true, description: Null unless a participant holds the payer.}

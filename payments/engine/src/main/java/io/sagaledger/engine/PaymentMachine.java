@@ -26,6 +26,7 @@ import io.sagaledger.engine.reconciliation.CreditReceiver;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
 import io.sagaledger.engine.reconciliation.DeferredAborts;
 import io.sagaledger.engine.reconciliation.GroupReconciler;
+import io.sagaledger.engine.reconciliation.LostClaims;
 import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -100,6 +101,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 state,
                 engine,
                 creditRepeater,
+                new LostClaims(state, history),
                 new GroupReconciler(state, groups::repeatMessages, groups::resumeGroups),
                 capReservations,
                 windowCloser);

@@ -1,20 +1,16 @@
 package io.sagaledger.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A restore loses whole settlement windows, whose ids the banks have seen. */
 class LostWindowTest {
     @Test
-    @ExpectedToFail(value = "F848", withExceptions = MultipleFailuresError.class)
-    void marksAWindowWhoseIdMayHaveBeenUsed() {
+    void marksEveryWindowUntilTheOperatorSkipsTheLostIds() {
         var cluster = new TestCluster();
         var windows = new WindowFixture(cluster);
         restoreBackup(cluster);
@@ -22,19 +18,24 @@ class LostWindowTest {
 
         SettlementWindow second = windows.closeWindow(2).window();
 
-        assertAll(() -> assertThat(second.recovered()).isTrue());
+        assertThat(second.recovered()).isTrue();
+        windows.closeWindow(5);
+        windows.closeWindow(6);
+        assertThat(windows.listWindows())
+                .extracting(SettlementWindow::recovered)
+                .containsExactly(true, true, true, true, true, false, false);
     }
 
     @Test
-    @ExpectedToFail(value = "F848", withExceptions = MultipleFailuresError.class)
     void marksTheFirstWindowAfterTheRestoreOfABackupWithoutWindows() {
         var cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_4);
         restoreBackup(cluster);
-        cluster.activateLevel(FeatureLevel.LEVEL_5);
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         SettlementWindow first = new WindowFixture(cluster).listWindows().getFirst();
 
-        assertAll(() -> assertThat(first.recovered()).isTrue());
+        assertThat(first.recovered()).isTrue();
+        assertThat(new WindowFixture(cluster).closeWindow(4).window().id()).isEqualTo(4);
     }
 
     private static void restoreBackup(TestCluster cluster) {

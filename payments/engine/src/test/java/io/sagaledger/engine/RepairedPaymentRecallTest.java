@@ -4,7 +4,6 @@ import static io.sagaledger.engine.RecoveryFixture.AMOUNT;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
@@ -13,18 +12,18 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The refunds of a payment whose missing debit was retried are counted under its lost id. */
 class RepairedPaymentRecallTest {
-    @Test
-    @ExpectedToFail(value = "F843", withExceptions = MultipleFailuresError.class)
-    void refusesTheRecallOfARefundedPayment() {
-        var fixture = new RecoveryFixture();
+    @ParameterizedTest
+    @CsvSource({"5, 92", "6, 92", "6, 397"})
+    void refusesTheRecallOfARefundedPayment(int levelOfRepair, int ageDays) {
+        var fixture = new RecoveryFixture(TestCluster.createAtLevel(levelOfRepair));
         TestCluster cluster = fixture.cluster;
         CreateTransfer request = createRequest("key", PAYEE, AMOUNT, false);
         fixture.loseWrites(0, () -> cluster.runSaga(request));
@@ -32,11 +31,12 @@ class RepairedPaymentRecallTest {
         Map<Field, Object> refund = Map.of(Field.ID, id, Field.KEY, "refund", Field.AMOUNT, AMOUNT);
         new TestRouteCall(cluster, fixture.receiver, CreateRefund.SPEC, refund).awaitResult();
         cluster.assertBalances(PAYEE, 0, 0);
-        fixture.advanceLogs(Duration.ofDays(92));
+        cluster.activateLevel(FeatureLevel.LATEST);
+        fixture.advanceLogs(Duration.ofDays(ageDays));
 
         Map<Field, Object> recall = Map.of(Field.ID, id, Field.KEY, "recall", Field.REASON_CODE, "FRAD");
         View result = new TestRouteCall(cluster, fixture.sender, CreateRecall.SPEC, recall).awaitResult();
 
-        assertAll(() -> assertProblem((Response) result, ErrorCode.INVALID_STATE));
+        assertProblem((Response) result, ErrorCode.INVALID_STATE);
     }
 }

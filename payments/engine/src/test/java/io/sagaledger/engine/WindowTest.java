@@ -315,12 +315,12 @@ class WindowTest {
             reconcileWithAll(recovering, lostShard);
 
             fixture.closeWindow(2);
-            fixture.closeWindow(3);
-            assertThat(fixture.closeWindow(4).window().recovered()).isFalse();
+            fixture.closeWindow(4);
+            assertThat(fixture.closeWindow(5).window().recovered()).isFalse();
             assertThat(fixture.listWindows())
                     .extracting(SettlementWindow::recovered)
                     .startsWith(false, true);
-            IntStream.rangeClosed(1, 4).forEach(fixture::assertTotalsEqualExport);
+            IntStream.rangeClosed(1, 5).forEach(fixture::assertTotalsEqualExport);
         }
     }
 
@@ -396,7 +396,7 @@ class WindowTest {
             fixture.closeWindow(2);
             assertThat(fixture.listWindows())
                     .extracting(SettlementWindow::recovered)
-                    .containsExactly(!wasClosed, true, false);
+                    .containsExactly(!wasClosed, true, true);
             fixture.assertTotalsEqualExport(1);
             if (wasClosed) {
                 assertThat(deliveredCount).isGreaterThan(10);

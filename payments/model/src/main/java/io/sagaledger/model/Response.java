@@ -510,7 +510,15 @@ public sealed interface Response extends MachineResponse, View {
     record AccountProfile(String currency, int participantId) implements Response {}
 
     /** The deposit, or withdrawal if {@code missingAmount} is negative, that books a loss to {@code account}. */
-    record LossBooking(long account, String key, long missingAmount) implements Response {}
+    record LossBooking(
+            long account,
+            String key,
+            long missingAmount,
+            @Nullable Counterparty counterparty) implements Response {
+        public LossBooking(long account, String key, long missingAmount) {
+            this(account, key, missingAmount, null);
+        }
+    }
 
     /**
      * The refunds of one transfer when its payee's shard had made {@code version} changes to all of its counters.

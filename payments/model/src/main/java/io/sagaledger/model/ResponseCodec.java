@@ -201,6 +201,7 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.account());
                 writer.writeString(value.key());
                 writer.writeSignedVarLong(value.missingAmount());
+                Counterparty.writeIfPresent(value.counterparty(), writer);
             }
             case Response.Attestation value -> value.writeFields(writer);
             case Response.Alias value -> value.writeFields(writer);
@@ -317,7 +318,11 @@ public final class ResponseCodec {
             case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());
             case REFUND_CANDIDATE -> new Response.RefundCandidate(readTransfer(reader), TransferId.readFrom(reader));
             case LOSS_BOOKING ->
-                new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
+                new Response.LossBooking(
+                        reader.readVarLong(),
+                        reader.readString(),
+                        reader.readSignedVarLong(),
+                        Counterparty.readIfPresent(reader));
             case ATTESTATION -> Response.Attestation.readFields(reader);
             case ALIAS -> Response.Alias.readFields(reader);
             case ALIAS_PAGE ->

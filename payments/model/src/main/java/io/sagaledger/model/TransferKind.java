@@ -33,6 +33,11 @@ public enum TransferKind implements Coded {
         return this == REFUND || this == RECALL;
     }
 
+    /** Returns whether a transfer of this kind changes one balance only. It has two parties if it books a loss. */
+    public boolean changesIssuance() {
+        return this == DEPOSIT || this == WITHDRAWAL;
+    }
+
     /** Returns the id of the participant that requested a saga of this kind, which sees its key and whose quota it uses. */
     public int selectRequesterId(int payerParticipantId, int payeeParticipantId) {
         return this == RECALL ? payeeParticipantId : payerParticipantId;

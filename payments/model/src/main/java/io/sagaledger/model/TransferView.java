@@ -69,6 +69,7 @@ public interface TransferView {
     default boolean isKeyVisibleTo(Principal principal) {
         return principal.isOperator()
                 || (payer() != 0
+                        && !kind().changesIssuance()
                         && (payee() != 0 || attributes().aliases().payee() != null)
                         && principal.canAccess(kind().selectRequesterId(payerParticipantId(), payeeParticipantId())));
     }

@@ -248,6 +248,31 @@ public enum LevelRules {
         return isAtLeast(LEVEL_4);
     }
 
+    /** Returns whether a payment to an alias counts as the retry of a missing debit to another account only while nothing else can have its key. */
+    public boolean expiresAliasRetries() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether the link between the two ids of a retried missing debit is permanent. Otherwise it expires after 91 days. */
+    public boolean keepsRetriedLosses() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether a reconciliation restores the lost claims of surviving transfers. */
+    public boolean restoresLostClaims() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether the booking of a loss counts as a payment between its account and the payee of the loss. */
+    public boolean countsBookingsInPositions() {
+        return isAtLeast(LEVEL_6);
+    }
+
+    /** Returns whether every window after a recovery is marked until the operator has skipped the ids of the lost ones. */
+    public boolean marksReusedWindowIds() {
+        return isAtLeast(LEVEL_6);
+    }
+
     // Identifiers
 
     /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */

@@ -9,6 +9,8 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.BookingReceipts;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Counterparty;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -36,6 +38,10 @@ final class IssuanceOperations {
     }
 
     ApplyResult applyDeposit(Caller caller, Deposit request) {
+        return applyDeposit(caller, request, null);
+    }
+
+    private ApplyResult applyDeposit(Caller caller, Deposit request, @Nullable Counterparty counterparty) {
         Account account = state.ledger.getAccount(request.account());
         Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
         if (problem != null) {
@@ -63,10 +69,14 @@ final class IssuanceOperations {
             account.depositFunds(request.amount());
             history.appendEntry(account, AccountEntry.Type.DEPOSIT, request.amount(), deposit.getId());
         }
-        return finishRecord(deposit);
+        return finishRecord(deposit, counterparty);
     }
 
     ApplyResult applyWithdrawal(Caller caller, Withdraw request) {
+        return applyWithdrawal(caller, request, null);
+    }
+
+    private ApplyResult applyWithdrawal(Caller caller, Withdraw request, @Nullable Counterparty counterparty) {
         Account account = state.ledger.getAccount(request.account());
         Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
         if (problem != null) {
@@ -79,13 +89,15 @@ final class IssuanceOperations {
             state.allowance.addAllowance(account.getCurrency(), request.amount());
             history.appendEntry(account, AccountEntry.Type.WITHDRAWAL, request.amount(), withdrawal.getId());
         }
-        return finishRecord(withdrawal);
+        return finishRecord(withdrawal, counterparty);
     }
 
     ApplyResult bookLoss(Caller caller, BookLoss request) {
         Request.KeyedWrite movement = request.missingAmount() > 0
                 ? new Deposit(request.account(), request.key(), request.missingAmount())
                 : new Withdraw(request.account(), request.key(), -request.missingAmount());
+        Counterparty counterparty =
+                state.context.getRules().countsBookingsInPositions() ? request.counterparty() : null;
         BookingReceipts.Receipt receipt = state.bookingReceipts.findReceipt(request.account(), request.key());
         if (receipt != null) {
             TransferRecord record = createRecord(
@@ -95,13 +107,14 @@ final class IssuanceOperations {
                     receipt.id(),
                     receipt.stamp());
             record.setWindow(receipt.window());
+            setCounterparty(record, counterparty);
             return new ApplyResult.Ready(record.toResponse());
         }
         // The receipt needs the outcome on every replica.
         var awaitingCaller = new Caller(caller.principal(), true);
         ApplyResult result = movement instanceof Deposit deposit
-                ? applyDeposit(awaitingCaller, deposit)
-                : applyWithdrawal(awaitingCaller, (Withdraw) movement);
+                ? applyDeposit(awaitingCaller, deposit, counterparty)
+                : applyWithdrawal(awaitingCaller, (Withdraw) movement, counterparty);
         if (result instanceof ApplyResult.Ready(Response.Transfer transfer)) {
             state.bookingReceipts.addReceipt(new BookingReceipts.Receipt(
                     transfer.id(),
@@ -146,7 +159,30 @@ final class IssuanceOperations {
         return record;
     }
 
-    private ApplyResult finishRecord(TransferRecord record) {
+    /** Makes {@code counterparty} the other party of a completed booking, which then counts in its window like a payment. */
+    private static void setCounterparty(TransferRecord record, @Nullable Counterparty counterparty) {
+        if (counterparty == null || record.getReason() != null) {
+            return;
+        }
+        if (record.getKind() == TransferKind.DEPOSIT) {
+            record.setPayer(counterparty.account());
+            record.setPayerParticipantId(counterparty.participantId());
+        } else {
+            record.setPayee(counterparty.account());
+            record.setPayeeParticipantId(counterparty.participantId());
+        }
+    }
+
+    private void addNetDebit(int participantId, TransferRecord record, long delta) {
+        state.caps.allowances.addNetDebit(NetDebitCap.toId(participantId, record.getCurrencyNumber()), delta);
+    }
+
+    private ApplyResult finishRecord(TransferRecord record, @Nullable Counterparty counterparty) {
+        if (counterparty != null) {
+            setCounterparty(record, counterparty);
+            addNetDebit(record.getPayerParticipantId(), record, record.getCapturedAmount());
+            addNetDebit(record.getPayeeParticipantId(), record, -record.getCapturedAmount());
+        }
         state.sagas.countTransfer(record);
         history.appendTransfer(record);
         return new ApplyResult.Ready(record.toResponse());

@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.Loss;
+import io.sagaledger.model.Counterparty;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
@@ -132,9 +133,14 @@ record LossOperations(MachineState state) {
         return credit == null || (debit != null && debit.isListed()) ? debit : credit;
     }
 
-    private static ApplyResult describeBooking(Loss loss) {
+    private ApplyResult describeBooking(Loss loss) {
+        Losses.Transfer transfer = loss.transfer();
+        Counterparty counterparty = state.context.getRules().countsBookingsInPositions()
+                        && transfer.payeeParticipantId() != Response.Transfer.UNKNOWN_PARTICIPANT
+                ? new Counterparty(transfer.payee(), transfer.payeeParticipantId())
+                : null;
         return new ApplyResult.Ready(new Response.LossBooking(
-                loss.stateValue(), createBookingKey(loss), loss.transfer().getMissingAmount()));
+                loss.stateValue(), createBookingKey(loss), transfer.getMissingAmount(), counterparty));
     }
 
     /** A declined attempt keeps its key, so each attempt needs another. */

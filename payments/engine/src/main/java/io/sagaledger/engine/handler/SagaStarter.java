@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.reconciliation.AliasRetry;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.reconciliation.MissingLegs;
 import io.sagaledger.engine.saga.Saga;
@@ -24,6 +25,7 @@ import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.Problems;
@@ -81,10 +83,16 @@ final class SagaStarter {
     private ApplyResult startWithAliases(Caller caller, CreateTransfer request, ResolvedAliases resolved) {
         PartyAliases aliases = request.attributes().aliases();
         // The alias can have moved since the attempt whose credit has survived a forced recovery.
-        long creditedPayee =
-                state.losses.isEmpty() ? 0 : LostDebits.findCreditedPayee(request, keys.hashKey(request), state.losses);
-        if (creditedPayee != 0 && (aliases.payee() != null || creditedPayee == request.payee())) {
-            return startBetweenAccounts(caller, request.withPayee(creditedPayee));
+        Losses.Transfer credit =
+                state.losses.isEmpty() ? null : LostDebits.findCredit(request, keys.hashKey(request), state.losses);
+        if (credit != null) {
+            AliasRetry retry = AliasRetry.classifyRequest(request, resolved.payee(), credit, state);
+            if (retry == AliasRetry.RETRY) {
+                return startBetweenAccounts(caller, request.withPayee(credit.payee()));
+            }
+            if (retry == AliasRetry.AMBIGUOUS) {
+                return new ApplyResult.Ready(AliasRetry.createAmbiguityProblem(credit));
+            }
         }
         if (isStale(resolved.payer(), aliases.payer()) || isStale(resolved.payee(), aliases.payee())) {
             state.aliases.countStaleAttestation();

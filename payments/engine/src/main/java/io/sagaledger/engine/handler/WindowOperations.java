@@ -30,8 +30,9 @@ record WindowOperations(MachineState state) {
         WindowRegistry registry = state.windowRegistry;
         int window = request.window();
         // No surviving replica may know the lost windows, but the operator, who has closed them, does.
-        int maxLostCount = registry.describeWindow(registry.getOpenWindow()).recovered() ? MAX_LOST_COUNT : 0;
-        if (window > registry.getOpenWindow() + maxLostCount) {
+        boolean mayHaveLostWindows =
+                registry.describeWindow(registry.getOpenWindow()).recovered();
+        if (window > registry.getOpenWindow() + (mayHaveLostWindows ? MAX_LOST_COUNT : 0)) {
             return new ApplyResult.Ready(createWindowNotFound(window));
         }
         if (window <= registry.getClosedWindow()) {
@@ -46,8 +47,14 @@ record WindowOperations(MachineState state) {
             }
             if (window > registry.getOpenWindow()) {
                 registry.openLostWindows(window);
+                registry.openNextWindow();
+            } else if (mayHaveLostWindows && state.context.getRules().marksReusedWindowIds()) {
+                // Until the operator has skipped the lost ids, the next one can be among them.
+                registry.openNextWindow();
+                registry.markOpenWindow();
+            } else {
+                registry.openNextWindow();
             }
-            registry.openNextWindow();
         }
         return new ApplyResult.Pending(WindowRegistry.getWaitKey(window), closed -> closed);
     }

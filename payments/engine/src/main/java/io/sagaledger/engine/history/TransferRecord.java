@@ -395,7 +395,8 @@ public class TransferRecord {
 
     /** Returns whether this transfer was created with exactly {@code key} in the scope of {@code account}. */
     public final boolean hasKey(long account, PackedKey key) {
-        if (account != (getPayer() == 0 ? getPayee() : getPayer()) || getKind() == TransferKind.RECALL) {
+        if (account != (getPayer() == 0 || getKind() == TransferKind.DEPOSIT ? getPayee() : getPayer())
+                || getKind() == TransferKind.RECALL) {
             return false;
         }
         SagaDetails decoded = getDetails();

@@ -141,16 +141,16 @@ public final class LostDebits {
                 : loss;
     }
 
-    /** Returns the payee that an earlier attempt of {@code request} has credited before it lost its debit, or 0. */
-    public static long findCreditedPayee(CreateTransfer request, long keyHash, LossTable losses) {
+    /** Returns a credit with the key and the amount of {@code request} that has lost its debit, or null. */
+    public static Losses.@Nullable Transfer findCredit(CreateTransfer request, long keyHash, LossTable losses) {
         return losses.listByKeyHash(keyHash).stream()
                 .filter(loss -> loss.transfer().debitMissing() && UNCOUNTED_STATES.contains(loss.state()))
                 .filter(loss -> request.hold()
                         ? loss.transfer().amount() <= request.amount()
                         : loss.transfer().amount() == request.amount())
-                .mapToLong(loss -> loss.transfer().payee())
+                .map(Loss::transfer)
                 .findFirst()
-                .orElse(0);
+                .orElse(null);
     }
 
     /** Returns whether the new {@code leg} has a missing debit whose credit its own group made, and not an earlier attempt with the same key. */

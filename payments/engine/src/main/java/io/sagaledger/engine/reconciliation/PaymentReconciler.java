@@ -3,8 +3,10 @@ package io.sagaledger.engine.reconciliation;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.history.ClaimWindow;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.GroupWindow;
+import io.sagaledger.engine.history.HeldClaim;
 import io.sagaledger.engine.history.MissingLegWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
@@ -49,6 +51,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     private final MachineContext context;
     private final SagaEngine engine;
     private final CreditRepeater creditRepeater;
+    private final LostClaims lostClaims;
     private final GroupReconciler groups;
     private final ChannelListener caps;
     private final WindowCloser windowCloser;
@@ -57,9 +60,11 @@ public final class PaymentReconciler implements ChannelReconciler {
             MachineState state,
             SagaEngine engine,
             CreditRepeater creditRepeater,
+            LostClaims lostClaims,
             GroupReconciler groups,
             ChannelListener caps,
             WindowCloser windowCloser) {
+        this.lostClaims = lostClaims;
         this.caps = caps;
         this.windowCloser = windowCloser;
         this.groups = groups;
@@ -120,16 +125,23 @@ public final class PaymentReconciler implements ChannelReconciler {
                     GroupCommits.NONE,
                     List.of(),
                     List.of(),
-                    Map.of())::toBytes;
+                    Map.of(),
+                    List.of())::toBytes;
         }
         Function<GroupWindow, GroupCommits> groupCommits = groups.describeCommits(peerShard);
         List<SequenceRange> lostSequences = state.losses.listLostSequences();
         CreditWatermarks.Watermark lastCredit = state.watermarks.getLastReceived(peerShard);
         long scanMillis = findScanMillis(startMillis);
+        Function<HistoryReader, ClaimWindow> claimReader = lostClaims.prepareWindow(peerShard, startMillis, scanMillis);
         return history -> {
+            ClaimWindow claims = claimReader.apply(history);
             CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis, scanMillis);
-            var groupWindow =
-                    new GroupWindow(history, context.getShard(), peerShard, startMillis, window.getEndMillis());
+            var groupWindow = new GroupWindow(
+                    history,
+                    context.getShard(),
+                    peerShard,
+                    startMillis,
+                    Math.min(window.getEndMillis(), claims.getEndMillis()));
             return () -> new PeerReport(
                             startMillis,
                             groupWindow.getEndMillis(),
@@ -141,7 +153,8 @@ public final class PaymentReconciler implements ChannelReconciler {
                             groupCommits.apply(groupWindow),
                             lostSequences,
                             List.of(),
-                            window.getGroupNumbersByCreditId())
+                            window.getGroupNumbersByCreditId(),
+                            claims.listClaims())
                     .toDescription(lastCredit);
         };
     }
@@ -211,6 +224,7 @@ public final class PaymentReconciler implements ChannelReconciler {
         }
         long scanMillis = findScanMillis(startMillis);
         BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter(scanMillis);
+        BiFunction<List<HeldClaim>, HistoryReader, List<HeldClaim>> claimFilter = lostClaims.createFilter(scanMillis);
         List<MissingLegWindow.Leg> legsOfOpenGroups = new MissingLegs(state).listCompletedLegs();
         return history -> {
             PeerReport report = PeerReport.readFrom(reader.duplicate(), LevelRules.LEVEL_3);
@@ -242,7 +256,8 @@ public final class PaymentReconciler implements ChannelReconciler {
                                     groupFilter.apply(report.groupCommits(), history),
                                     List.of(),
                                     missingLegIds,
-                                    Map.of())
+                                    Map.of(),
+                                    claimFilter.apply(report.claims(), history))
                             .toBytes(),
                     settled.getEndMillis());
         };
@@ -255,6 +270,7 @@ public final class PaymentReconciler implements ChannelReconciler {
             context.broadcastMessage(new Message.SettingsSnapshot(state.settings.getSettings()));
         }
         reconcileFees(peerShard, report.sentFees());
+        lostClaims.restoreClaims(report.claims());
         if (context.getRules().recordsUnconfirmedLegs() && !state.losses.isReconciling(peerShard)) {
             new UnconfirmedLegs(state).recordLegs(peerShard);
         }

@@ -3,6 +3,7 @@ package io.sagaledger.engine.reconciliation;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.LevelRules;
+import io.sagaledger.engine.history.HeldClaim;
 import io.sagaledger.engine.table.CreditWatermarks;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.SequenceRange;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostSequences in a description, those of the ids that the describing shard has lost
  * @param missingLegIds in findings, the ids of the {@link MissingLegs} records for those sequences
  * @param groupNumbersByCreditId in a description, the group numbers that the entries of {@code credits} store
+ * @param claims in a description, those of the peer that the describing shard's transfers hold; in findings, those that were lost
  */
 record PeerReport(
         long startMillis,
@@ -32,7 +34,8 @@ record PeerReport(
         GroupCommits groupCommits,
         List<SequenceRange> lostSequences,
         List<TransferId> missingLegIds,
-        Map<TransferId, Long> groupNumbersByCreditId) {
+        Map<TransferId, Long> groupNumbersByCreditId,
+        List<HeldClaim> claims) {
     static PeerReport readFrom(ByteReader reader, LevelRules rules) {
         return new PeerReport(
                 rules.repairsLosses() ? reader.readVarLong() : 0,
@@ -43,7 +46,8 @@ record PeerReport(
                 rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE,
                 reader.hasRemaining() ? reader.readList(SequenceRange::readFrom) : List.of(),
                 reader.hasRemaining() ? reader.readList(TransferId::readFrom) : List.of(),
-                reader.hasRemaining() ? readGroupNumbers(reader) : Map.of());
+                reader.hasRemaining() ? readGroupNumbers(reader) : Map.of(),
+                reader.hasRemaining() ? reader.readList(HeldClaim::readFrom) : List.of());
     }
 
     private static Map<TransferId, Long> readGroupNumbers(ByteReader reader) {
@@ -56,7 +60,8 @@ record PeerReport(
 
     /** Keeps only what does not depend on the window. */
     PeerReport toEmptyWindow() {
-        return new PeerReport(0, 0, List.of(), sentFees, null, GroupCommits.NONE, List.of(), List.of(), Map.of());
+        return new PeerReport(
+                0, 0, List.of(), sentFees, null, GroupCommits.NONE, List.of(), List.of(), Map.of(), List.of());
     }
 
     boolean isLostSequence(long sequence) {
@@ -85,15 +90,19 @@ record PeerReport(
         writer.writeNullable(settings, Settings::writeTo);
         groupCommits.writeTo(writer);
         // The remaining components are empty before level 4, whose reports end here.
-        if (!lostSequences.isEmpty() || !missingLegIds.isEmpty() || !groupNumbersByCreditId.isEmpty()) {
+        boolean writesGroupNumbers = !groupNumbersByCreditId.isEmpty() || !claims.isEmpty();
+        if (!lostSequences.isEmpty() || !missingLegIds.isEmpty() || writesGroupNumbers) {
             writer.writeList(lostSequences, SequenceRange::writeTo);
             writer.writeList(missingLegIds, TransferId::writeTo);
         }
-        if (!groupNumbersByCreditId.isEmpty()) {
+        if (writesGroupNumbers) {
             writer.writeList(groupNumbersByCreditId.entrySet(), (entry, target) -> {
                 entry.getKey().writeTo(target);
                 target.writeVarLong(entry.getValue());
             });
+        }
+        if (!claims.isEmpty()) {
+            writer.writeList(claims, HeldClaim::writeTo);
         }
     }
 }

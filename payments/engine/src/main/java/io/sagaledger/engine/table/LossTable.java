@@ -53,7 +53,7 @@ public final class LossTable {
     private long listedCount;
 
     private int sentRepeatCount;
-    /** When no refund can refer to a repeated or retried transfer any more. */
+    /** When no refund can refer to a repeated transfer any more. */
     private long repairExpiryMillis = Long.MAX_VALUE;
 
     public LossTable(MachineContext context, ScratchSpace space) {
@@ -234,12 +234,17 @@ public final class LossTable {
             repairExpiryMillis = Long.MAX_VALUE;
             losses.captureValues()
                     .filter(loss -> loss.state() == Loss.State.REPEATED
-                            || loss.state() == Loss.State.RETRIED
+                            || (loss.state() == Loss.State.RETRIED && !linksIds(loss))
                             || (loss.state() == Loss.State.MISSING_LEG && loss.stateValue() != 0)
                             || (loss.state() == Loss.State.SURVIVING_LEG
                                     && !context.getRules().keepsSurvivingLegs()))
                     .forEach(this::removeLoss);
         }
+    }
+
+    /** The refunds of a retried transfer are counted under its lost id, for every recall and read of that transfer. */
+    private boolean linksIds(Loss retried) {
+        return retried.stateValue() != 0 && context.getRules().keepsRetriedLosses();
     }
 
     public void setReconciling(int peerShard, boolean reconciling) {

@@ -101,6 +101,10 @@ public final class WindowRegistry {
         context.getStateHash().add(getClosedWindow(), recoveredWindows.length());
     }
 
+    public void markOpenWindow() {
+        recoveredWindows.set(getOpenWindow());
+    }
+
     /** Marks every window that is not closed. */
     public void markRecovered() {
         if (getOpenWindow() > 0) {

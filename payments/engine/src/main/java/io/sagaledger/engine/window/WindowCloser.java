@@ -42,6 +42,10 @@ public final class WindowCloser {
     public void openFirstWindow() {
         if (isControlShard()) {
             state.windowRegistry.openFirstWindow();
+            // Only a new or restored cluster skips level 5. The source of the backup may have had windows since.
+            if (context.getRules().marksReusedWindowIds() && state.losses.getLastGapEndMillis() != 0) {
+                state.windowRegistry.markRecovered();
+            }
         } else {
             windows.openNextWindow(history.getNextOffset());
         }

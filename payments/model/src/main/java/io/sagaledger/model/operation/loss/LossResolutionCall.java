@@ -36,7 +36,7 @@ record LossResolutionCall(RouteCall call, TransferId id) {
             if (response instanceof Response.LossBooking booking) {
                 call.submitRequest(
                         call.getPrincipal(),
-                        new BookLoss(booking.account(), booking.key(), booking.missingAmount()),
+                        new BookLoss(booking.account(), booking.key(), booking.missingAmount(), booking.counterparty()),
                         outcome -> endBooking(booking.key(), outcome));
             } else {
                 call.sendView(response);

@@ -6,7 +6,6 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
@@ -90,7 +89,7 @@ abstract sealed class ReturnCall permits RefundCall, RecallCall {
 
     /** Returns why {@code original} has no money to return, or null. {@code action} is {@code refund} or {@code recall}. */
     static Response.@Nullable Problem checkOriginal(Response.Transfer original, String action) {
-        if (original.payer() == 0 || original.kind() == TransferKind.WITHDRAWAL) {
+        if (original.payer() == 0 || original.kind().changesIssuance()) {
             return new Response.Problem(
                     ErrorCode.INVALID_STATE, "a deposit, withdrawal or fee sweep cannot be %sed".formatted(action));
         }
