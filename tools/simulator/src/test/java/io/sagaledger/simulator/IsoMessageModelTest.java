@@ -183,7 +183,7 @@ class IsoMessageModelTest extends IsoTestBase {
     private void createPayment() {
         String txId = "T" + random.nextInt(ID_COUNT);
         String uetr = new UUID(0x4000, Long.MIN_VALUE + messages.size()).toString();
-        long amount = 5_000 + messages.size();
+        long amount = 5_000L + messages.size();
         String document = iso.createMessage()
                 .writePayment(
                         txId, uetr, chooseAccount(payers, PAYER_IBAN, 0), chooseAccount(payees, PAYEE_IBAN, 1), amount);
