@@ -2,7 +2,6 @@ package io.sagaledger.gateway.iso;
 
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.iso20022.Amount;
-import io.sagaledger.iso20022.CurrencyExponents;
 import io.sagaledger.iso20022.LedgerValues;
 import io.sagaledger.iso20022.OutgoingHeader;
 import io.sagaledger.iso20022.PaymentReference;
@@ -12,6 +11,7 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.IsoCurrencies;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaDetails;
@@ -20,8 +20,14 @@ import io.sagaledger.model.SettlementWindow;
 import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.operation.history.ExportHistory;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one participant's camt.053 of a closed window, from the pages of that window's export. It reads them once per currency. */
@@ -52,28 +58,60 @@ public final class WindowStatement {
                             ? "the retention has deleted the payments of window=" + window
                             : "window=%d is not closed".formatted(window));
         }
+        List<String> omittedCurrencies = new ArrayList<>();
         for (PositionTable.CountedPosition counted : totals.listPositions()) {
             PositionTable.Position position = counted.position();
-            if (CurrencyExponents.getExponent(position.currency()) != CurrencyExponents.UNDEFINED) {
+            if (IsoCurrencies.CODES.contains(position.currency())) {
                 addStatement(
                         state,
                         position.currency(),
                         toTotals(counted.receivedCount(), position.received()),
                         toTotals(counted.sentCount(), position.sent()));
+            } else {
+                omittedCurrencies.add(position.currency());
             }
         }
-        if (statements.isEmpty()) {
+        boolean isEmpty = statements.isEmpty();
+        if (isEmpty) {
             addStatement(state, Statement.NO_CURRENCY, Statement.Totals.ZERO, Statement.Totals.ZERO);
         }
-        writer = new StatementWriter(new OutgoingHeader(
-                "W%d-P%d".formatted(window, participant.id()),
-                Instant.ofEpochMilli(state.closedMillis()),
-                null,
-                participant.delivery().bic()));
+        writer = new StatementWriter(
+                new OutgoingHeader(
+                        "W%d-P%d-%s".formatted(window, participant.id(), hashMutableContent(omittedCurrencies)),
+                        Instant.ofEpochMilli(state.closedMillis()),
+                        null,
+                        participant.delivery().bic()),
+                omittedCurrencies.isEmpty()
+                        ? null
+                        : "Payments in currencies outside ISO 4217 are only in the export: "
+                                + String.join(" ", omittedCurrencies));
         writer.startStatement(statements.getFirst());
-        if (statements.getFirst().currency().equals(Statement.NO_CURRENCY)) {
+        if (isEmpty) {
             endStatement();
         }
+    }
+
+    /** A MsgId identifies one content. The BICs are not stored with the window, and a recovery can change its totals. */
+    private String hashMutableContent(List<String> omittedCurrencies) {
+        var content = new StringBuilder(String.join(" ", omittedCurrencies));
+        statements.forEach(statement -> content.append(" %s %d %d %d %d"
+                .formatted(
+                        statement.currency(),
+                        statement.credits().count(),
+                        statement.credits().sum(),
+                        statement.debits().count(),
+                        statement.debits().sum())));
+        new TreeMap<>(settings.participantsById()).forEach((id, other) -> {
+            if (other.delivery().bic() != null) {
+                content.append(' ')
+                        .append(id)
+                        .append(' ')
+                        .append(other.delivery().bic());
+            }
+        });
+        var checksum = new CRC32C();
+        checksum.update(content.toString().getBytes(StandardCharsets.UTF_8));
+        return HexFormat.of().toHexDigits((int) checksum.getValue());
     }
 
     private void addStatement(

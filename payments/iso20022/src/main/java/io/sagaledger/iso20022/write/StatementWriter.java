@@ -2,6 +2,7 @@ package io.sagaledger.iso20022.write;
 
 import io.sagaledger.iso20022.AccountId;
 import io.sagaledger.iso20022.Amount;
+import io.sagaledger.iso20022.CurrencyExponents;
 import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.OutgoingHeader;
 import io.sagaledger.iso20022.PaymentReference;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatementWriter {
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
+    private static final int MAX_NOTE_LENGTH = 500;
 
     private final XmlOutput output;
     private final OutgoingHeader header;
@@ -23,13 +25,20 @@ public final class StatementWriter {
     private Statement.Totals writtenCredits = Statement.Totals.ZERO;
     private Statement.Totals writtenDebits = Statement.Totals.ZERO;
 
-    /** The receiver in {@code header} owns the accounts, and the sender services them. */
     public StatementWriter(OutgoingHeader header) {
+        this(header, null);
+    }
+
+    /** The receiver in {@code header} owns the accounts, and the sender services them. {@code note} is ASCII, and is truncated to fit. */
+    public StatementWriter(OutgoingHeader header, @Nullable String note) {
         this.output = new XmlOutput(MessageType.STATEMENT, INITIAL_CAPACITY_BYTES);
         this.header = header;
         output.startElement("GrpHdr");
         output.writeId("MsgId", header.messageId());
         output.writeTime("CreDtTm", header.creationTime());
+        if (note != null) {
+            output.writeText("AddtlInf", note.substring(0, Math.min(note.length(), MAX_NOTE_LENGTH)));
+        }
         output.endElement();
     }
 
@@ -146,9 +155,10 @@ public final class StatementWriter {
         output.endElement();
     }
 
+    /** The ledger counts a currency without a minor unit in whole units. */
     private static String formatAmount(long minorUnits, String currency) {
-        return minorUnits == 0 && currency.equals(Statement.NO_CURRENCY)
-                ? "0"
+        return CurrencyExponents.getExponent(currency) == CurrencyExponents.UNDEFINED
+                ? Long.toString(minorUnits)
                 : new Amount(minorUnits, currency).toDecimalString();
     }
 
