@@ -81,6 +81,33 @@ class AliasApiTest {
     }
 
     @Test
+    void givesAllSpellingsOfAnInternationalAddressOneHolder() throws Exception {
+        ApiCaller north = createBank("alias-idn-north", 43_200);
+        ApiCaller south = createBank("alias-idn-south", 43_210);
+        String payee = "'type': 'email', 'value': 'idn@xn--strae-oqa.example'";
+        String payer = "'type': 'email', 'value': 'ΝΙΚΟΣ.ΠΑΠΑΣ@MAIL.EXAMPLE'";
+        south.getResult("POST /v1/aliases", null, "{'type': 'email', 'value': 'idn@straße.example', 'account': 43210}");
+        north.getResult(
+                "POST /v1/aliases", null, "{'type': 'email', 'value': 'νικος.παπας@mail.example', 'account': 43200}");
+
+        assertThat(north.getErrorCode("POST /v1/aliases", null, "{%s, 'account': 43200}".formatted(payee)))
+                .isEqualTo("alias_exists");
+        assertThat(south.getErrorCode("POST /v1/aliases", null, "{%s, 'account': 43210}".formatted(payer)))
+                .isEqualTo("alias_exists");
+        String payment = "{'transaction_id': 'idn', 'payer_alias': {%s}, 'payee_alias': {%s}, 'amount': 5}"
+                .formatted(payer, payee);
+        JsonNode original = north.getResult("POST /v1/transfers", null, payment);
+        assertThat(original.path("state").asText()).isEqualTo("completed");
+        assertThat(original.path("payee").asLong()).isEqualTo(43_210);
+
+        south.getResult("POST /v1/aliases/delete", "delete", "{%s}".formatted(payee));
+        north.getResult("POST /v1/aliases/delete", "delete", "{%s}".formatted(payer));
+        assertThat(north.getResult("POST /v1/transfers", null, payment)).isEqualTo(original);
+        assertThat(north.getErrorCode("POST /v1/transfers", null, payment.replace("5}", "6}")))
+                .isEqualTo("idempotency_key_reused");
+    }
+
+    @Test
     void leadsARetryToItsOriginalWhereverThePayersAliasIs() throws Exception {
         ApiCaller bank = createBank("alias-paying", 43_070);
         ApiCaller other = createBank("alias-paid", 43_080);

@@ -3,15 +3,10 @@ package io.sagaledger.model;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
-import java.net.IDN;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
-import java.util.Locale;
+import java.util.List;
 import java.util.regex.Pattern;
-import org.iban4j.Iban4jException;
-import org.iban4j.IbanUtil;
-import org.iban4j.InvalidCheckDigitException;
-import org.iban4j.UnsupportedCountryException;
 
 /**
  * Maps all spellings of an alias to one value. That value is hashed, so changing it would make stored aliases unreachable. No message
@@ -21,7 +16,6 @@ public final class AliasNormalizer {
     public static final int MAX_LENGTH = 254;
 
     private static final String IBAN_PREFIX = "IBAN";
-    private static final String INVALID_IBAN = "must be an IBAN with the length and the format of its country";
     private static final String INVALID_PHONE =
             "must be a phone number that starts with '+' and its country code, without letters or an extension";
     private static final Pattern PHONE_SYNTAX = Pattern.compile("\\(?\\+[\\p{Nd}\\p{Pd}./()]+");
@@ -32,10 +26,18 @@ public final class AliasNormalizer {
 
     /** Throws an {@link IllegalArgumentException} whose message continues the name of the field. */
     public static String normalizeValue(AliasType type, String value) {
+        return listValues(type, value).getLast();
+    }
+
+    /**
+     * Returns the values under which the alias {@code value} can be stored. The first is what feature level 5 stores for this spelling, and
+     * the last is the result of {@link #normalizeValue}. They can be equal, and nearly every alias has only one. Throws like that method.
+     */
+    public static List<String> listValues(AliasType type, String value) {
         return switch (type) {
-            case IBAN -> normalizeIban(value);
-            case PHONE -> normalizePhone(value);
-            case EMAIL -> normalizeEmail(value);
+            case IBAN -> List.of(normalizeIban(value));
+            case PHONE -> List.of(normalizePhone(value));
+            case EMAIL -> EmailForms.listForms(parseEmail(value));
         };
     }
 
@@ -49,19 +51,14 @@ public final class AliasNormalizer {
             } else if (character >= 'a' && character <= 'z') {
                 characters[length++] = (byte) Character.toUpperCase(character);
             } else if (!isBlank(character) && character != '-' && character != '.' && character != ':') {
-                throw new IllegalArgumentException(INVALID_IBAN);
+                throw new IllegalArgumentException(IbanFormats.INVALID_FORMAT);
             }
         }
         String compact = new String(characters, 0, length, StandardCharsets.ISO_8859_1);
         String iban = compact.startsWith(IBAN_PREFIX) ? compact.substring(IBAN_PREFIX.length()) : compact;
-        try {
-            IbanUtil.validate(iban);
-        } catch (InvalidCheckDigitException _) {
-            throw new IllegalArgumentException("must be an IBAN with correct check digits");
-        } catch (UnsupportedCountryException _) {
-            throw new IllegalArgumentException("must be an IBAN of a country that issues IBANs");
-        } catch (Iban4jException _) {
-            throw new IllegalArgumentException(INVALID_IBAN);
+        String violation = IbanFormats.findViolation(iban);
+        if (violation != null) {
+            throw new IllegalArgumentException(violation);
         }
         return iban;
     }
@@ -90,7 +87,7 @@ public final class AliasNormalizer {
         }
     }
 
-    private static String normalizeEmail(String value) {
+    private static String parseEmail(String value) {
         int start = 0;
         int end = value.length();
         while (start < end && isBlank(value.charAt(start))) {
@@ -99,14 +96,11 @@ public final class AliasNormalizer {
         while (end > start && isBlank(value.charAt(end - 1))) {
             end--;
         }
-        String address =
-                Normalizer.normalize(value.substring(start, end).toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
+        String address = EmailForms.toLowerCase(value.substring(start, end));
         if (!EMAIL_SYNTAX.matcher(address).matches()) {
             throw new IllegalArgumentException("must be an e-mail address, such as name@example.com");
         }
-        // The conversion to ASCII would give two domains one value, because it replaces a sharp s with "ss".
-        int domainStart = address.indexOf('@') + 1;
-        return address.substring(0, domainStart) + IDN.toUnicode(address.substring(domainStart));
+        return address;
     }
 
     /** Includes the no-break spaces and the invisible direction marks that a copied value can have. */

@@ -3,9 +3,11 @@ package io.sagaledger.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.iban4j.IbanUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AliasNormalizerTest {
     @ParameterizedTest
@@ -21,6 +23,13 @@ class AliasNormalizerTest {
             PHONE | \uff0b\uff11 415.555.0132                   | +14155550132
             PHONE | +39 06 6982 1234                            | +390669821234
             EMAIL | ' Ada.Lovelace+Bank@Example.COM '           | ada.lovelace+bank@example.com
+            EMAIL | info@xn--strae-oqa.example                  | info@straße.example
+            EMAIL | INFO@STRAẞE.example                         | info@straße.example
+            EMAIL | info@xn--pxavk3b.example                    | info@οδός.example
+            EMAIL | INFO@ΟΔΌΣ.EXAMPLE                           | info@οδός.example
+            EMAIL | ΝΙΚΟΣ.ΠΑΠΑΣ@MAIL.EXAMPLE                    | νικος.παπας@mail.example
+            EMAIL | \u00b5@xn--invalid-.example                 | \u03bc@xn--invalid-.example
+            EMAIL | Straße@Bücher.example                       | straße@bücher.example
             EMAIL | o'brien@example.ie                          | o'brien@example.ie
             EMAIL | JU\u0308RGEN@xn--mnchen-3ya.example         | j\u00fcrgen@m\u00fcnchen.example
             EMAIL | info@stra\u00dfe.example                    | info@stra\u00dfe.example
@@ -53,6 +62,44 @@ class AliasNormalizerTest {
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(expectedCause)
                 .hasNoCause();
+    }
+
+    /** Each row has two spellings, and what release 0.5.0 stores for the first. */
+    @ParameterizedTest
+    @CsvSource({
+        "a@xn--strae-oqa.example, a@straße.example, a@xn--strae-oqa.example",
+        "a@straße.example, a@xn--strae-oqa.example, a@straße.example",
+        "a@xn--pxavk3b.example, A@ΟΔΌΣ.EXAMPLE, a@xn--pxavk3b.example",
+        "A@ΟΔΌΣ.EXAMPLE, a@οδός.example, a@οδόσ.example",
+        "ΝΙΚΟΣ.ΠΑΠΑΣ@MAIL.EXAMPLE, νικος.παπας@mail.example, νικοσ.παπας@mail.example",
+        "νικοσ.παπασ@mail.example, ΝΙΚΟΣ.ΠΑΠΑΣ@MAIL.EXAMPLE, νικοσ.παπασ@mail.example"
+    })
+    void listsTheStoredValueOfLevel5ForBothSpellings(String spelling, String otherSpelling, String storedValue) {
+        assertThat(AliasNormalizer.listValues(AliasType.EMAIL, spelling)).startsWith(storedValue);
+        assertThat(AliasNormalizer.listValues(AliasType.EMAIL, otherSpelling)).contains(storedValue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ada@Example.com", "Straße@Bücher.example", "jürgen@xn--mnchen-3ya.example"})
+    void hasOneValueForAnUnambiguousAddress(String spelling) {
+        assertThat(AliasNormalizer.listValues(AliasType.EMAIL, spelling)).hasSize(1);
+    }
+
+    /** The IBAN registry lacks the last country, whose aliases release 0.5.0 has accepted. */
+    @ParameterizedTest
+    @CsvSource({
+        "DJ, 99999999999999999999999", "FK, ZZ999999999999", "HN, TEST99999999999999999999",
+                "LY, 999999999999999999999",
+        "MN, 9999999999999999", "NI, TEST99999999999999999999", "SD, 99999999999999", "SO, 9999999999999999999",
+        "YE, TEST9999999999999999999999", "PK, TEST0000AB9999999999", "UA, 99999900000AB999999999999",
+                "IR, 9999999999999999999999"
+    })
+    void acceptsTheIbanFormatOfACountry(String country, String bban) {
+        String iban = country + IbanUtil.calculateCheckDigit(country + "00" + bban) + bban;
+
+        assertThat(AliasNormalizer.normalizeValue(AliasType.IBAN, iban)).isEqualTo(iban);
+        assertThatThrownBy(() -> AliasNormalizer.normalizeValue(AliasType.IBAN, iban.replaceFirst("9$", "8")))
+                .hasMessageContaining("check digits");
     }
 
     @Test

@@ -25,7 +25,9 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
+import io.sagaledger.model.operation.alias.DeleteAlias;
 import io.sagaledger.model.operation.alias.GetAlias;
+import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -144,6 +146,7 @@ public final class OperationExecutor {
                 submitRow(start, handler.parseRow(fields, requestRow));
             } else {
                 var execution = new Execution(start);
+                execution.changesAlias = operation.hasType(UpdateAlias.class) || operation.hasType(DeleteAlias.class);
                 RouteCall call = operation.isFenced()
                         ? FencedCall.create(
                                 execution,
@@ -270,6 +273,15 @@ public final class OperationExecutor {
         };
     }
 
+    /** Returns whether {@code view}, as the answer to a change of an alias, can tell another participant's alias from an unknown one. */
+    private static boolean revealsExistence(View view) {
+        return view instanceof Response.Problem problem
+                && switch (problem.code()) {
+                    case FORBIDDEN, ALIAS_NOT_FOUND, PRECONDITION_FAILED -> true;
+                    default -> false;
+                };
+    }
+
     /** One admitted operation. */
     private final class Execution implements RouteCall, RequestSubmitter {
         private final RequestSubmitter client;
@@ -279,6 +291,7 @@ public final class OperationExecutor {
         private final ParticipantQueue queue;
 
         private boolean reportsDuration;
+        private boolean changesAlias;
         private @Nullable Runnable restartAction;
         private boolean restarted;
 
@@ -409,6 +422,10 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
+            if (changesAlias && revealsExistence(view) && !queue.tryAcquireAliasLookup()) {
+                finishOperation(ParticipantQueue.ALIAS_LOOKUPS_EXCEEDED);
+                return;
+            }
             if (reportsDuration && view instanceof Response.Transfer transfer) {
                 recordDuration(start, transfer);
             }

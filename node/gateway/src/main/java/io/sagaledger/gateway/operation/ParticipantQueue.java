@@ -3,6 +3,7 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,6 +11,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What one participant uses of one node's gateway, and its fixed limits there. Thread-safe. */
 public final class ParticipantQueue {
+    static final Response.Problem ALIAS_LOOKUPS_EXCEEDED = new Response.Problem(
+            ErrorCode.OVERLOADED, "the caller exceeds this node's participant_alias_lookups_per_s");
+
     /** A participant's replays, its new events, and its unusable batch lines, each take at most this part of one event loop, on which the others' requests wait. */
     private static final double MAX_LOOP_UTILIZATION = 0.3;
 
@@ -147,10 +151,13 @@ public final class ParticipantQueue {
 
     /** Counts a lookup of an alias, or throws a 429, so that a participant cannot list the customers of the others by guessing. */
     void acquireAliasLookup() {
-        if (!operator && !aliasLookups.tryAcquire(node.getNanoTime())) {
-            throw ApiException.of(
-                    ErrorCode.OVERLOADED, "the caller exceeds this node's participant_alias_lookups_per_s");
+        if (!tryAcquireAliasLookup()) {
+            throw ApiException.of(ALIAS_LOOKUPS_EXCEEDED);
         }
+    }
+
+    boolean tryAcquireAliasLookup() {
+        return operator || aliasLookups.tryAcquire(node.getNanoTime());
     }
 
     public void releaseOperations(int count) {

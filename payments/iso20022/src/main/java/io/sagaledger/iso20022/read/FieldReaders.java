@@ -8,6 +8,7 @@ import io.sagaledger.iso20022.ReasonCodes;
 import io.sagaledger.iso20022.StatusReason;
 import io.sagaledger.iso20022.schema.ElementType;
 import io.sagaledger.iso20022.schema.SimpleTypes;
+import io.sagaledger.model.IbanFormats;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import org.iban4j.BicUtil;
 import org.iban4j.Iban4jException;
-import org.iban4j.IbanUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values that several messages share. */
@@ -138,10 +138,9 @@ final class FieldReaders {
             throw element.createValueException(reasonCode, "is not an IBAN in electronic format, which has no spaces");
         }
         String iban = text.toUpperCase(Locale.ROOT);
-        try {
-            IbanUtil.validate(iban);
-        } catch (Iban4jException exception) {
-            throw element.createValueException(reasonCode, "is not a valid IBAN: " + exception.getMessage());
+        String violation = IbanFormats.findViolation(iban);
+        if (violation != null) {
+            throw element.createValueException(reasonCode, "is not a valid IBAN: it " + violation);
         }
         return iban;
     }

@@ -38,9 +38,12 @@ public record CreateAlias(AliasHash alias, long account, int participantId)
                     CreateAlias::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        ParsedAlias alias = ParsedAlias.parseFields(fields);
+        AliasForms alias = AliasForms.parseFields(fields);
         long account = fields.getPositiveInteger(Field.ACCOUNT);
-        alias.submitForAccount(account, call, participantId -> new CreateAlias(alias.hash(), account, participantId));
+        AliasForms.readOwner(
+                account,
+                call,
+                participantId -> alias.submitCreation(call, hash -> new CreateAlias(hash, account, participantId)));
     }
 
     @Override

@@ -37,8 +37,8 @@ public record DeleteAlias(AliasHash alias) implements Request.ForAlias, Request.
                     DeleteAlias::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        ParsedAlias alias = ParsedAlias.parseFields(fields);
-        alias.submitRequest(new DeleteAlias(alias.hash()), call);
+        AliasForms alias = AliasForms.parseFields(fields);
+        alias.submitToExisting(call, DeleteAlias::new);
     }
 
     @Override

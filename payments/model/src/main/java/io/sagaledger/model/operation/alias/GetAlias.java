@@ -38,8 +38,9 @@ public record GetAlias(AliasHash alias, boolean confirmed) implements Request.Fo
                     GetAlias::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        ParsedAlias alias = ParsedAlias.parseFields(fields);
-        alias.submitRequest(new GetAlias(alias.hash(), FieldParsers.parseConfirmed(fields)), call);
+        AliasForms alias = AliasForms.parseFields(fields);
+        boolean confirmed = FieldParsers.parseConfirmed(fields);
+        alias.submitToExisting(call, hash -> new GetAlias(hash, confirmed));
     }
 
     @Override

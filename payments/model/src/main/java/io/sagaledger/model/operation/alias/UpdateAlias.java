@@ -38,9 +38,12 @@ public record UpdateAlias(AliasHash alias, long account, int participantId)
                     UpdateAlias::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        ParsedAlias alias = ParsedAlias.parseFields(fields);
+        AliasForms alias = AliasForms.parseFields(fields);
         long account = fields.getPositiveInteger(Field.ACCOUNT);
-        alias.submitForAccount(account, call, participantId -> new UpdateAlias(alias.hash(), account, participantId));
+        AliasForms.readOwner(
+                account,
+                call,
+                participantId -> alias.submitToExisting(call, hash -> new UpdateAlias(hash, account, participantId)));
     }
 
     @Override

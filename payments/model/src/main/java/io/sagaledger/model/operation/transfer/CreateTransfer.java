@@ -495,10 +495,10 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
     }
 
     private static RowHandler createHandler(boolean hold) {
-        return (fields, target) -> {
+        return new TransferHandler((fields, target) -> {
             parseFields(fields, hold, target);
             return (CreateTransfer) target.viewRequest(RequestFormat.INSTANCE);
-        };
+        });
     }
 
     private static void parseFields(RequestFields fields, boolean hold, RowRecord target) {

@@ -5,7 +5,7 @@ import io.sagaledger.model.PartyAliases;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.api.RequestFields;
-import io.sagaledger.model.operation.alias.ParsedAlias;
+import io.sagaledger.model.operation.alias.AliasForms;
 import org.jspecify.annotations.Nullable;
 
 /** The parties of a new transfer, as its request names them. One that is named by an alias has the account 0. */
@@ -38,6 +38,9 @@ record TransferParties(long payer, long payee, PartyAliases aliases) {
         if (fields.hasValue(accountField)) {
             throw fields.createInvalidField(aliasField, "must not be combined with " + accountField.getName());
         }
-        return ParsedAlias.parseFields(fields, typeField, valueField).hash();
+        return AliasForms.parseFields(fields, typeField, valueField)
+                .forms()
+                .getFirst()
+                .hash();
     }
 }
