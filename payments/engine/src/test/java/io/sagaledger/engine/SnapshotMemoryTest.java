@@ -37,9 +37,17 @@ class SnapshotMemoryTest {
                 heapBytes.set(usedBytes);
                 return HEAP_LIMIT_BYTES;
             },
-            () -> {
-                scratchSegments.add(MemorySegment.ofArray(new long[1 << 16]));
-                return scratchSegments.getLast();
+            new ScratchSpace() {
+                @Override
+                public int getMaxSegmentBytes() {
+                    return Long.BYTES << 16;
+                }
+
+                @Override
+                public MemorySegment allocateSegment(long byteCount) {
+                    scratchSegments.add(ScratchSpace.HEAP.allocateSegment(byteCount));
+                    return scratchSegments.getLast();
+                }
             });
     private final TestReplica replica =
             new TestReplica(new SagaConfig(0, new Sharding(1), 0, Retention.DEFAULT, ScratchSpace.HEAP, copier), true);

@@ -22,7 +22,12 @@ public record MappedScratchSpace(Path directory) implements ScratchSpace {
     private static final int WRITE_BYTES = 64 << 10;
 
     @Override
-    public MemorySegment allocateSegment() {
+    public int getMaxSegmentBytes() {
+        return SEGMENT_BYTES;
+    }
+
+    @Override
+    public MemorySegment allocateSegment(long byteCount) {
         try (FileChannel file = FileChannel.open(
                 Files.createTempFile(directory, "scratch-", ""),
                 StandardOpenOption.READ,
@@ -30,17 +35,17 @@ public record MappedScratchSpace(Path directory) implements ScratchSpace {
                 StandardOpenOption.DELETE_ON_CLOSE)) {
             // On a full volume, a store into a sparse file would raise SIGBUS.
             ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
-            while (file.position() < SEGMENT_BYTES) {
-                file.write(zeros.clear());
+            while (file.position() < byteCount) {
+                file.write(zeros.clear().limit((int) Math.min(WRITE_BYTES, byteCount - file.position())));
             }
-            return file.map(FileChannel.MapMode.READ_WRITE, 0, SEGMENT_BYTES, Arena.ofAuto());
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
         } catch (IOException exception) {
             LOG.warn(
                     "Cannot map a scratch file in directory={}; using heap_bytes={} instead: {}",
                     directory,
-                    SEGMENT_BYTES,
+                    byteCount,
                     exception.toString());
-            return MemorySegment.ofArray(new long[SEGMENT_BYTES / Long.BYTES]);
+            return MemorySegment.ofArray(new long[(int) (byteCount / Long.BYTES)]);
         }
     }
 }

@@ -2,9 +2,13 @@ package io.sagaledger.server.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.ledger.table.ScratchSpace;
+import io.sagaledger.ledger.table.ScratchTable;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,5 +33,33 @@ class MappedScratchSpaceTest {
 
         assertThat(segment.byteSize())
                 .isEqualTo(new MappedScratchSpace(directory).allocateSegment().byteSize());
+    }
+
+    @Test
+    void mapsSpaceInProportionToATable() {
+        var space = new MappedScratchSpace(directory);
+        var mappedBytes = new AtomicLong();
+        var table = new ScratchTable<String>(
+                new ScratchSpace() {
+                    @Override
+                    public int getMaxSegmentBytes() {
+                        return space.getMaxSegmentBytes();
+                    }
+
+                    @Override
+                    public MemorySegment allocateSegment(long byteCount) {
+                        MemorySegment segment = space.allocateSegment(byteCount);
+                        mappedBytes.addAndGet(segment.byteSize());
+                        return segment;
+                    }
+                },
+                (value, writer) -> writer.writeString(value),
+                ByteReader::readString);
+
+        for (int index = 1; index <= 200_000; index++) {
+            table.addValue(index, "value-" + index);
+            assertThat(mappedBytes.get()).isLessThanOrEqualTo(8_192 + 256L * index);
+        }
+        assertThat(table.listValues(1)).containsExactly("value-1");
     }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Zero-initialized bytes in the segments of a {@link ScratchSpace}. A long is at an offset that is a multiple of 8. */
 final class ScratchArray {
+    private static final int MIN_SEGMENT_BYTES = 4 << 10;
+
     private final ScratchSpace space;
     private final List<MemorySegment> segments;
     private long segmentBytes;
@@ -31,10 +33,22 @@ final class ScratchArray {
     }
 
     void ensureCapacity(long byteCount) {
+        if (segmentBytes < Math.min(byteCount, space.getMaxSegmentBytes())) {
+            growFirstSegment(byteCount);
+        }
         while (getCapacity() < byteCount) {
             segments.add(space.allocateSegment());
-            segmentBytes = segments.getLast().byteSize();
         }
+    }
+
+    /** Each replica has several arrays, and most stay small. A view keeps the previous segment, which has all that it may read. */
+    private void growFirstSegment(long byteCount) {
+        segmentBytes = Math.clamp(Long.highestOneBit(2 * byteCount - 1), MIN_SEGMENT_BYTES, space.getMaxSegmentBytes());
+        MemorySegment larger = space.allocateSegment(segmentBytes);
+        if (!segments.isEmpty()) {
+            larger.copyFrom(segments.removeFirst());
+        }
+        segments.add(larger);
     }
 
     long getLong(long offset) {

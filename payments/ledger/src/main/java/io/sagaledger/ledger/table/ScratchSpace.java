@@ -3,11 +3,27 @@ package io.sagaledger.ledger.table;
 import java.lang.foreign.MemorySegment;
 
 /** Provides the memory of a {@link ScratchTable}. The garbage collector frees it. */
-@FunctionalInterface
 public interface ScratchSpace {
     /** For machines without a data directory. */
-    ScratchSpace HEAP = () -> MemorySegment.ofArray(new long[1_024]);
+    ScratchSpace HEAP = new ScratchSpace() {
+        @Override
+        public int getMaxSegmentBytes() {
+            return 8 << 10;
+        }
 
-    /** Returns zeros, aligned for longs. All segments of one allocator have the same size, which is a multiple of 8. */
-    MemorySegment allocateSegment();
+        @Override
+        public MemorySegment allocateSegment(long byteCount) {
+            return MemorySegment.ofArray(new long[(int) (byteCount / Long.BYTES)]);
+        }
+    };
+
+    /** Returns a power of two. */
+    int getMaxSegmentBytes();
+
+    /** Returns zeros, aligned for longs. {@code byteCount} is a multiple of 8, and at most {@link #getMaxSegmentBytes}. */
+    MemorySegment allocateSegment(long byteCount);
+
+    default MemorySegment allocateSegment() {
+        return allocateSegment(getMaxSegmentBytes());
+    }
 }
