@@ -205,7 +205,7 @@ class ParticipantControlTest {
         return createChange(name, new ParticipantControls.Change(null, List.of(ranges)));
     }
 
-    private static PutParticipant createChange(String name, ParticipantControls.Change change) {
+    static PutParticipant createChange(String name, ParticipantControls.Change change) {
         return new PutParticipant(name, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.ofAbsent(), change);
     }
 }

@@ -20,6 +20,9 @@ public final class SettlementTable {
     /** Has each settlement under its participant and the number of that participant's earlier ones. */
     private final ScratchTable<Settlement> settlementsByIndex;
 
+    /** Has each settlement that names a window. */
+    private final ScratchTable<Settlement> settlementsByWindow;
+
     private final IntLongHashMap countsByParticipantId = new IntLongHashMap();
     private final CapAmounts settledAmounts = new CapAmounts();
 
@@ -27,6 +30,15 @@ public final class SettlementTable {
         this.context = context;
         settlementsByKey = new ScratchTable<>(space, Settlement::writeTo, Settlement::readFrom);
         settlementsByIndex = new ScratchTable<>(space, Settlement::writeTo, Settlement::readFrom);
+        settlementsByWindow = new ScratchTable<>(space, Settlement::writeTo, Settlement::readFrom);
+    }
+
+    /** Returns the sum of the participant's settlements of {@code window} in {@code currency}. */
+    public long sumWindowAmounts(int participantId, String currency, int window) {
+        return settlementsByWindow.listValues(hashIndex(participantId, window)).stream()
+                .filter(settlement -> settlement.currency().equals(currency))
+                .mapToLong(Settlement::amount)
+                .sum();
     }
 
     public @Nullable Settlement findSettlement(int participantId, String key) {
@@ -58,11 +70,14 @@ public final class SettlementTable {
         int participantId = settlement.participantId();
         settlementsByKey.addValue(context.hashKey(participantId, settlement.key()), settlement);
         settlementsByIndex.addValue(hashIndex(participantId, getSettlementCount(participantId)), settlement);
+        if (settlement.window() != Settlement.NO_WINDOW) {
+            settlementsByWindow.addValue(hashIndex(participantId, settlement.window()), settlement);
+        }
         countsByParticipantId.addTo(participantId, 1);
         settledAmounts.addAmount(NetDebitCap.toId(participantId, settlement.currency()), settlement.amount());
     }
 
-    /** The mixing is a bijection, so no two settlements have the same result. */
+    /** The mixing is a bijection, so other arguments have another result. */
     private static long hashIndex(int participantId, long index) {
         return BitMixer.mix64(((long) participantId << Integer.SIZE) | index);
     }

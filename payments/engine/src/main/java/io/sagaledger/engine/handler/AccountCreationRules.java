@@ -19,14 +19,26 @@ final class AccountCreationRules {
     static Response.@Nullable Problem findProblem(
             MachineState state, Principal principal, int ownerId, CreateAccount request) {
         if (state.settings.isSuspended(principal.participantId())) {
-            return new Response.Problem(
-                    ErrorCode.FORBIDDEN, "the participant is suspended, and cannot create accounts");
+            return describeSuspension("accounts");
         }
         Settings settings = state.settings.getSettings();
         if (state.context.getRules().checksCurrencies() && !settings.isKnownCurrency(request.currency())) {
             return Problems.createUnknownCurrency(request.currency());
         }
         return settings.idRanges().isEmpty() ? null : checkId(settings, ownerId, request.account());
+    }
+
+    /** Returns why the status of {@code principal} forbids it to create one of {@code resources} other than accounts, or null. */
+    static Response.@Nullable Problem checkStatus(MachineState state, Principal principal, String resources) {
+        return state.context.getRules().refusesSuspendedCreations()
+                        && state.settings.isSuspended(principal.participantId())
+                ? describeSuspension(resources)
+                : null;
+    }
+
+    private static Response.Problem describeSuspension(String resources) {
+        return new Response.Problem(
+                ErrorCode.FORBIDDEN, "the participant is suspended, and cannot create " + resources);
     }
 
     private static Response.@Nullable Problem checkId(Settings settings, int ownerId, long id) {

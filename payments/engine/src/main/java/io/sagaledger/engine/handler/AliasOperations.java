@@ -40,6 +40,10 @@ record AliasOperations(MachineState state) {
         if (!principal.canAccess(request.participantId())) {
             return NOT_HOLDER;
         }
+        Response.Problem suspension = AccountCreationRules.checkStatus(state, principal, "aliases");
+        if (suspension != null) {
+            return new ApplyResult.Ready(suspension);
+        }
         if (state.aliases.findAlias(request.alias()) != null) {
             return EXISTS;
         }

@@ -89,6 +89,15 @@ public record CapOperations(MachineState state) {
                     Field.WINDOW.getName(),
                     "window=%d follows the open window %d".formatted(request.window(), openWindow));
         }
+        long windowAmount =
+                state.caps.settlements.sumWindowAmounts(participantId, request.currency(), request.window());
+        if (state.context.getRules().settlesWindowsOnce()
+                && Long.signum(windowAmount) == Long.signum(request.amount())) {
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "window=%d of participant=%s is already settled with amount=%d in currency=%s. To replace that, first book its opposite."
+                            .formatted(request.window(), request.name(), windowAmount, request.currency()));
+        }
         long settledAmount =
                 state.caps.settlements.getSettledAmount(NetDebitCap.toId(participantId, request.currency()));
         if (Math.abs(settledAmount + request.amount()) > MAX_SETTLED_AMOUNT) {

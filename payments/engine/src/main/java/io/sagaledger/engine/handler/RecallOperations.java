@@ -81,6 +81,10 @@ final class RecallOperations {
         if (!principal.canAccess(request.requesterId())) {
             return Problems.NOT_PAYER;
         }
+        Response.Problem suspension = AccountCreationRules.checkStatus(state, principal, "recalls");
+        if (suspension != null) {
+            return suspension;
+        }
         String originalId = request.original().toApiString();
         Saga open = lookup.findOpenRecall(request.original());
         if (open != null) {
