@@ -70,8 +70,9 @@ final class Dispatcher implements AutoCloseable {
 
     Dispatcher(ClientConfig config) {
         this.config = config;
+        var uplink = new Uplink();
         connections = config.nodes().stream()
-                .map(url -> new NodeConnection(config, url))
+                .map(url -> new NodeConnection(config, url, uplink))
                 .toList();
         nodes = new NodeSelector(connections);
         outstanding = new OutstandingOperations(config.maxOutstanding());
@@ -142,7 +143,8 @@ final class Dispatcher implements AutoCloseable {
 
     /** The operation has already failed if the client is closed, or if the thread was interrupted while it waited. */
     private <T> Operation<T> startOperation(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
-        OutstandingOperations.Entry entry = outstanding.createEntry();
+        OutstandingOperations.Entry entry =
+                outstanding.createEntry(kind == Operation.Kind.VERDICT || MessageConsumer.isConsumerThread());
         Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), entry);
         try {
             entry.addOperation(operation);

@@ -4,11 +4,14 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One open HTTP request, which blocks the thread that created it. Measures how long it has waited for a byte. */
 final class Exchange {
+    private static final long STALLED_UPLOAD_MILLIS = 3_000;
+
     private final Thread thread = Thread.currentThread();
     private final HttpClient http;
     private final @Nullable Failover failover;
@@ -16,6 +19,8 @@ final class Exchange {
     private final AtomicLong idleMillis = new AtomicLong();
     private volatile boolean waiting = true;
     private volatile boolean failedOver;
+    private volatile boolean uploading;
+    private volatile long uploadAllowanceMillis;
     private boolean ended;
     private boolean aborted;
 
@@ -29,8 +34,39 @@ final class Exchange {
         return http;
     }
 
+    /** Returns {@code body}, whose upload counts as activity until {@link #monitorBody}. */
+    BodyPublisher monitorUpload(BodyPublisher body) {
+        uploading = true;
+        return Uplink.monitorBody(body, () -> idleMillis.set(0));
+    }
+
+    /** Keeps the largest allowance, because the time that this upload has spent behind others still counts as idle. */
+    void allowForUploads(long allowanceMillis) {
+        uploadAllowanceMillis = Math.max(uploadAllowanceMillis, allowanceMillis);
+    }
+
+    long getUploadAllowanceMillis() {
+        return uploading ? uploadAllowanceMillis : 0;
+    }
+
+    /** A probe can time out behind a large upload, so it ends only one that has stopped advancing. */
+    void recordProbeFailure() {
+        if (getUploadAllowanceMillis() == 0) {
+            if (failover == null) {
+                abortExchange();
+            }
+        } else if (failover == null) {
+            if (idleMillis.get() > STALLED_UPLOAD_MILLIS) {
+                abortExchange();
+            }
+        } else if (idleMillis.get() > STALLED_UPLOAD_MILLIS + failover.getIdleTimeoutMillis()) {
+            startFailover();
+        }
+    }
+
     /** The time that the reader spends between two reads does not count as idle. */
     InputStream monitorBody(InputStream body) {
+        uploading = false;
         idleMillis.set(0);
         return new FilterInputStream(body) {
             @Override
@@ -50,16 +86,14 @@ final class Exchange {
     }
 
     boolean isFailoverDue() {
-        return failover != null && !failedOver && idleMillis.get() > failover.getIdleTimeoutMillis();
+        return failover != null
+                && !failedOver
+                && idleMillis.get() > failover.getIdleTimeoutMillis() + getUploadAllowanceMillis();
     }
 
     /** Returns whether the node sends frequent keep-alive lines, and is probed while this is open. */
     boolean isMonitored() {
         return monitored;
-    }
-
-    boolean lacksFailover() {
-        return failover == null;
     }
 
     boolean hasFailedOver() {

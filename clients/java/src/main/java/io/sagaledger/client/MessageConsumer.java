@@ -26,6 +26,9 @@ public final class MessageConsumer implements AutoCloseable {
     private static final NodeConnection.Request STATUS_REQUEST = createGet("/v1/status");
     private static final NodeConnection.Request STREAM_REQUEST = createGet("/v1/messages");
 
+    /** The operations of a handler, such as a read before its verdict, must not wait behind the payments that wait for it. */
+    private static final ThreadLocal<Boolean> IS_CONSUMER_THREAD = new ThreadLocal<>();
+
     private final SagaledgerClient client;
     private final Duration retryTimeout;
     private final List<NodeConnection> nodes;
@@ -67,6 +70,10 @@ public final class MessageConsumer implements AutoCloseable {
      */
     public void awaitTermination() throws InterruptedException {
         awaitFuture(termination);
+    }
+
+    static boolean isConsumerThread() {
+        return IS_CONSUMER_THREAD.get() != null;
     }
 
     public int getOpenStreamCount() {
@@ -137,7 +144,10 @@ public final class MessageConsumer implements AutoCloseable {
 
     private void startThread(Runnable task) {
         try {
-            threads.execute(task);
+            threads.execute(() -> {
+                IS_CONSUMER_THREAD.set(true);
+                task.run();
+            });
         } catch (RejectedExecutionException ignored) {
             // The consumer has ended.
         }

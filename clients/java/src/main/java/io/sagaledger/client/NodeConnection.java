@@ -63,6 +63,7 @@ final class NodeConnection implements AutoCloseable {
 
     private final ClientConfig config;
     private final URI baseUrl;
+    private final Uplink uplink;
     private final NodeAddresses addresses;
     private final Set<Exchange> openExchanges = ConcurrentHashMap.newKeySet();
     /** An {@link HttpClient} cannot drop its pooled connections, so it is replaced, and closed after its last exchange. */
@@ -76,6 +77,11 @@ final class NodeConnection implements AutoCloseable {
     private volatile boolean probing;
 
     NodeConnection(ClientConfig config, URI baseUrl) {
+        this(config, baseUrl, new Uplink());
+    }
+
+    NodeConnection(ClientConfig config, URI baseUrl, Uplink uplink) {
+        this.uplink = uplink;
         this.config = config;
         this.baseUrl = baseUrl;
         addresses = new NodeAddresses(config, baseUrl, "/readyz");
@@ -134,9 +140,8 @@ final class NodeConnection implements AutoCloseable {
     private void exchangeRequest(
             Request content, @Nullable Failover failover, boolean monitored, ResponseReader reader) {
         NodeAddresses.Target target = addresses.getTarget();
-        HttpRequest.Builder request = createRequest(target, content.path())
-                .header("Authorization", "Bearer " + config.token())
-                .method(content.method(), content.body());
+        HttpRequest.Builder request =
+                createRequest(target, content.path()).header("Authorization", "Bearer " + config.token());
         if (monitored) {
             request.header("Sagaledger-Keep-Alive", "?1");
         }
@@ -145,8 +150,7 @@ final class NodeConnection implements AutoCloseable {
         }
         Exchange exchange = openExchange(failover, monitored);
         try {
-            HttpResponse<InputStream> response =
-                    exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            HttpResponse<InputStream> response = sendBody(request, content, exchange);
             try (InputStream body = exchange.monitorBody(response.body())) {
                 reader.readResponse(response, body);
             }
@@ -172,6 +176,20 @@ final class NodeConnection implements AutoCloseable {
         } finally {
             exchange.endExchange();
             openExchanges.remove(exchange);
+        }
+    }
+
+    private HttpResponse<InputStream> sendBody(HttpRequest.Builder request, Request content, Exchange exchange)
+            throws IOException, InterruptedException {
+        long byteCount = content.contentType().equals(XmlResponses.CONTENT_TYPE)
+                ? content.body().contentLength()
+                : 0;
+        request.method(content.method(), byteCount == 0 ? content.body() : exchange.monitorUpload(content.body()));
+        uplink.addBytes(byteCount);
+        try {
+            return exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        } finally {
+            uplink.addBytes(-byteCount);
         }
     }
 
@@ -264,6 +282,7 @@ final class NodeConnection implements AutoCloseable {
     /** Must be called every {@link #TICK_MILLIS}, by one thread. With {@code measuresLatency}, a ready node is probed even without requests. */
     void checkHealth(BooleanSupplier isAnyNodeReady, boolean measuresLatency) {
         for (Exchange exchange : openExchanges) {
+            exchange.allowForUploads(uplink.getAllowanceMillis());
             long idleMillis = exchange.addIdleTime(TICK_MILLIS);
             if (exchange.isFailoverDue()) {
                 retireHttpClient(exchange.getHttpClient());
@@ -282,7 +301,9 @@ final class NodeConnection implements AutoCloseable {
         if (!exchange.isMonitored()) {
             return UNMONITORED_IDLE_TIMEOUT_MILLIS;
         }
-        return exchange.hasFailedOver() ? FAILED_OVER_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS;
+        return exchange.hasFailedOver()
+                ? FAILED_OVER_IDLE_TIMEOUT_MILLIS
+                : IDLE_TIMEOUT_MILLIS + exchange.getUploadAllowanceMillis();
     }
 
     /** Counts this node as not ready until a probe has succeeded. */
@@ -331,9 +352,7 @@ final class NodeConnection implements AutoCloseable {
                                 if (!(failure.getCause() instanceof ConnectException)) {
                                     retireHttpClient(http);
                                 }
-                                earlierExchanges.stream()
-                                        .filter(Exchange::lacksFailover)
-                                        .forEach(Exchange::abortExchange);
+                                earlierExchanges.forEach(Exchange::recordProbeFailure);
                                 tryNextAddress(target);
                             } else if (response.statusCode() == 503 && isAnyNodeReady.getAsBoolean()) {
                                 earlierExchanges.forEach(Exchange::startFailover);

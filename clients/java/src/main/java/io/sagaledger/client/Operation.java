@@ -18,6 +18,8 @@ final class Operation<T> implements CancellableWork {
     enum Kind {
         READ,
         IDEMPOTENT_WRITE,
+        /** An idempotent write for which the client's own payments can wait. */
+        VERDICT,
         /** Long and without keep-alive lines, so silence does not start a second attempt. */
         LONG_READ,
         LONG_IDEMPOTENT_WRITE,
@@ -29,7 +31,7 @@ final class Operation<T> implements CancellableWork {
         }
 
         boolean allowsConcurrentAttempts() {
-            return this == READ || this == IDEMPOTENT_WRITE;
+            return this == READ || this == IDEMPOTENT_WRITE || this == VERDICT;
         }
     }
 

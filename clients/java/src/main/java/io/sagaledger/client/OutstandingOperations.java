@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the unfinished operations and limits their number. A linked list needs no identity hashes or table writes. Thread-safe. */
 final class OutstandingOperations {
-    private final Semaphore permits;
+    private final Semaphore generalPermits;
+
+    /** For the operations that decide approvals, because payments that wait for those can hold all other permits. */
+    private final Semaphore approvalPermits;
 
     /** The sentinel of a circular list. */
-    private final Entry head = new Entry();
+    private final Entry head;
 
     /** The position of one operation. It links to itself while it is not listed. */
     final class Entry {
+        private final Semaphore permits;
         private @Nullable Operation<?> operation;
         private Entry previous = this;
         private Entry next = this;
+
+        private Entry(Semaphore permits) {
+            this.permits = permits;
+        }
 
         /** Blocks while the list is full. Only a call that would block responds to an interrupt. */
         void addOperation(Operation<?> added) throws InterruptedException {
@@ -49,11 +57,13 @@ final class OutstandingOperations {
     }
 
     OutstandingOperations(int maxCount) {
-        permits = new Semaphore(maxCount);
+        generalPermits = new Semaphore(maxCount);
+        approvalPermits = new Semaphore(maxCount);
+        head = new Entry(generalPermits);
     }
 
-    Entry createEntry() {
-        return new Entry();
+    Entry createEntry(boolean decidesApproval) {
+        return new Entry(decidesApproval ? approvalPermits : generalPermits);
     }
 
     List<Operation<?>> copyOperations() {

@@ -295,7 +295,7 @@ public final class SagaledgerClient implements AutoCloseable {
         }
         return dispatcher.submitLine(
                 ApiJson.serialize(putReasonCode(line, reasonCode)),
-                Operation.Kind.IDEMPOTENT_WRITE,
+                Operation.Kind.VERDICT,
                 getReader(Transfer.class),
                 firstNode);
     }

@@ -60,6 +60,49 @@ class MessageConsumerTest implements MessageHandler {
     }
 
     @Test
+    void decidesARequestWhileAPaymentHoldsTheLastPermit() throws Exception {
+        var decided = new CountDownLatch(1);
+        var paymentReceived = new CountDownLatch(1);
+        try (var node = new MockNode(request -> {
+                    String body = switch (request.body()
+                            .path("op")
+                            .asText(request.url().getPath())) {
+                        case "/v1/messages" -> HEAD + REQUEST;
+                        case "create_transfer" -> {
+                            paymentReceived.countDown();
+                            decided.await();
+                            yield "{'state':'completed'}";
+                        }
+                        case "submit_verdict" -> {
+                            decided.countDown();
+                            yield "{}";
+                        }
+                        default -> "{'fees':[]}";
+                    };
+                    return new MockNode.Response(200, body.replace('\'', '"'));
+                });
+                var client =
+                        new SagaledgerClient(new ClientConfig(List.of(node.getUrl()), "token").withMaxOutstanding(1))) {
+            var payment = client.createTransfer(new NewTransfer("key", 1, 2, 5));
+            paymentReceived.await();
+
+            try (var consumer = client.openMessageConsumer(new MessageHandler() {
+                @Override
+                public Verdict decideRequest(Message request) {
+                    client.listFees().join();
+                    return Verdict.createDecline("AC04");
+                }
+
+                @Override
+                public void recordOutcome(Message notice) {}
+            })) {
+                consumer.awaitConnection();
+                assertThat(payment).succeedsWithin(Duration.ofSeconds(30));
+            }
+        }
+    }
+
+    @Test
     void sendsAVerdictToTheNodeWhoseStreamCarriedTheRequest() throws Exception {
         try (var preferred = new MockNode(request -> new MockNode.Response(
                         200,

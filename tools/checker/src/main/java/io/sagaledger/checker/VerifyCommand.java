@@ -16,7 +16,6 @@ import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,10 +167,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 schedule.checkNodes();
             } finally {
                 for (ClusterFile.Node node : cluster.getNodes()) {
-                    Files.copy(
-                            cluster.getLogFile(node.id()),
-                            directory.resolve(node.id() + ".log"),
-                            StandardCopyOption.REPLACE_EXISTING);
+                    cluster.copyLog(node.id(), directory.resolve(node.id() + ".log"));
                 }
             }
         }

@@ -202,6 +202,13 @@ public final class LocalCluster implements AutoCloseable {
         return processes.getLogFile(nodeId);
     }
 
+    /** Writes into {@code target} instead of replacing it, so that a link, a pipe and a file's permissions remain. */
+    public void copyLog(String nodeId, Path target) throws IOException {
+        try (var output = Files.newOutputStream(target)) {
+            Files.copy(getLogFile(nodeId), output);
+        }
+    }
+
     public ClusterFile readClusterFile() throws IOException {
         return ClusterFile.readFrom(directory);
     }

@@ -5,6 +5,7 @@ import io.sagaledger.cli.api.TimeRangeOptions;
 import io.sagaledger.client.Account;
 import io.sagaledger.client.ExportPage;
 import io.sagaledger.client.ExportQuery;
+import io.sagaledger.client.PartialFile;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.TimeRange;
 import io.sagaledger.client.Window;
@@ -124,9 +125,7 @@ public final class ExportCommand implements Callable<Integer> {
                 case ALIASES -> writeFile(file, AliasSource.COLUMNS, new AliasSource(nodes, participant));
                 case SETTLEMENTS ->
                     writeFile(
-                            file,
-                            SettlementSource.COLUMNS,
-                            new SettlementSource(nodes, participant, SettlementSource.createFilter(range, windowId)));
+                            file, SettlementSource.COLUMNS, new SettlementSource(nodes, participant, range, windowId));
                 case BALANCES ->
                     writeFile(
                             file,

@@ -2,6 +2,8 @@ package io.sagaledger.cli.export;
 
 import io.sagaledger.cli.export.Column.ValueType;
 import io.sagaledger.client.Cap;
+import io.sagaledger.client.ExportPage;
+import io.sagaledger.client.ExportQuery;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Settlement;
 import io.sagaledger.client.TimeRange;
@@ -9,13 +11,17 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the settlements of {@code participant}, or all that the caller may see if it is null, that satisfy {@code filter}. */
-record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<Settlement> filter)
-        implements RowSource<Settlement> {
+/** Reads the settlements of {@code participant}, or all that the caller may see if it is null, of {@code range} and {@code window}. */
+record SettlementSource(
+        NodePool nodes,
+        @Nullable String participant,
+        TimeRange range,
+        @Nullable Integer window) implements RowSource<Settlement> {
     static final List<Column<Settlement>> COLUMNS = List.of(
             new Column<>("time", ValueType.TIME, Settlement::time),
             new Column<>("participant", ValueType.USER_TEXT, Settlement::participant),
@@ -29,17 +35,28 @@ record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<
     /** A read takes a round trip between sites, so the first pages of this many participants are read together. */
     private static final int PARTICIPANTS_PER_READ = 64;
 
-    static Predicate<Settlement> createFilter(TimeRange range, @Nullable Integer window) {
-        return settlement -> {
-            Instant time = Instant.parse(settlement.time());
-            return (range.from() == null || !time.isBefore(range.from()))
-                    && (range.to() == null || time.isBefore(range.to()))
-                    && (window == null || window.equals(settlement.window()));
-        };
+    private boolean isSelected(Settlement settlement) {
+        Instant time = Instant.parse(settlement.time());
+        return (range.from() == null || !time.isBefore(range.from()))
+                && (range.to() == null || time.isBefore(range.to()))
+                && (window == null || window.equals(settlement.window()));
+    }
+
+    /** A list of settlements takes no time range. The export of an empty one is answered once its shard's log has reached that time. */
+    private CompletableFuture<?> awaitRangeEnd(SagaledgerClient client) {
+        var emptyRange = new TimeRange(range.to(), range.to());
+        IntFunction<CompletableFuture<ExportPage>> read =
+                shard -> client.exportTransfers(new ExportQuery(shard, emptyRange, participant, 1, null), null);
+        return read.apply(0)
+                .thenCompose(page -> CompletableFuture.allOf(
+                        IntStream.range(1, page.shardCount()).mapToObj(read).toArray(CompletableFuture<?>[]::new)));
     }
 
     @Override
     public void copyRows(TableWriter<Settlement> writer, Progress progress) throws IOException, InterruptedException {
+        if (range.to() != null) {
+            nodes.executeRead(client -> awaitRangeEnd(client).thenApply(_ -> true));
+        }
         List<String> names =
                 participant != null ? List.of(participant) : nodes.executeRead(SettlementSource::listNames);
         TableWriter.Sink<Settlement> sink = writer.createSink();
@@ -75,7 +92,8 @@ record SettlementSource(NodePool nodes, @Nullable String participant, Predicate<
             throws IOException, InterruptedException {
         int rowCount = 0;
         for (Settlement.Page page = firstPage; ; ) {
-            List<Settlement> rows = page.settlements().stream().filter(filter).toList();
+            List<Settlement> rows =
+                    page.settlements().stream().filter(this::isSelected).toList();
             sink.writeRows(rows);
             rowCount += rows.size();
             String cursor = page.nextCursor();

@@ -3,9 +3,7 @@ package io.sagaledger.bench.cluster;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +34,7 @@ final class NodeExits {
         List<String> messages = new ArrayList<>();
         for (String nodeId : exitedNodeIds) {
             Path logFile = reportFile.resolveSibling("%s.%s.log".formatted(reportFile.getFileName(), nodeId));
-            Files.copy(cluster.getLogFile(nodeId), logFile, StandardCopyOption.REPLACE_EXISTING);
+            cluster.copyLog(nodeId, logFile);
             messages.add("node=%s exited without an injected fault; its log is %s".formatted(nodeId, logFile));
         }
         return messages;

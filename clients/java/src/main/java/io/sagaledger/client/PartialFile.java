@@ -1,26 +1,28 @@
-package io.sagaledger.cli.export;
+package io.sagaledger.client;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** A hidden file that gets its final name only when it is complete and durable. Only its owner can read it. */
-final class PartialFile implements AutoCloseable {
+public final class PartialFile implements AutoCloseable {
     private final Path target;
     private final Path path;
 
-    PartialFile(Path output) throws IOException {
+    /** Throws {@link IllegalArgumentException} unless {@code output} is absent, a regular file, or a link to one. */
+    public PartialFile(Path output) throws IOException {
         target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
         Path directory = target.getParent();
         if (directory == null
                 || !Files.isDirectory(directory)
                 || isFileDescriptor(output.toAbsolutePath())
-                || (Files.exists(target) && !Files.isRegularFile(target))) {
+                || (Files.exists(target, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(target))) {
             throw new IllegalArgumentException(
-                    "--output=%s must name a regular file in an existing directory".formatted(output));
+                    "output=%s must name a regular file in an existing directory".formatted(output));
         }
         path = Files.createTempFile(directory, "." + target.getFileName() + ".", ".partial");
         path.toFile().deleteOnExit();
@@ -34,11 +36,11 @@ final class PartialFile implements AutoCloseable {
                         || isFileDescriptor(path.resolveSibling(Files.readSymbolicLink(path))));
     }
 
-    Path getPath() {
+    public Path getPath() {
         return path;
     }
 
-    void publishFile() throws IOException {
+    public void publishFile() throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
             channel.force(true);
         }
