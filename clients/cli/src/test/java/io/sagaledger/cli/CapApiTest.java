@@ -137,7 +137,7 @@ class CapApiTest {
                     .containsPattern("first +MUR +1 +-300");
         }
         runCommand(0, "settlement book cap-commands MUR --amount 50 --key second");
-        runCommand(1, "settlement book cap-commands MUR --amount -651");
+        runCommand(1, "settlement book cap-commands MUR --amount -651 --key third");
 
         assertThat(runCommand(0, "cap get cap-commands MUR")).containsPattern("900 +250 +650 +0 +-250");
         assertThat(runCommand(0, "cap list")).contains("cap-commands");

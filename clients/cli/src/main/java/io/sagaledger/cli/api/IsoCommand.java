@@ -33,7 +33,7 @@ public final class IsoCommand {
         byte[] message = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
         return api.runOperation(
                 client -> client.sendIsoMessage(message, new IsoOptions(wait, timeoutMs, null)),
-                report -> report,
+                XmlLines::formatDocument,
                 report -> !REJECTION.matcher(report).find());
     }
 
@@ -45,7 +45,7 @@ public final class IsoCommand {
                             names = "--output",
                             paramLabel = "FILE",
                             required = true,
-                            description = "The file, which is replaced.")
+                            description = "A regular file, which is replaced once the statement is complete.")
                     Path output,
             @Option(names = "--participant", paramLabel = "NAME", description = "Required with an operator's token.")
                     @Nullable

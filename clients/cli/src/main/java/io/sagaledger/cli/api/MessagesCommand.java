@@ -5,6 +5,7 @@ import io.sagaledger.client.MessageConsumer;
 import io.sagaledger.client.MessageHandler;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
+import io.sagaledger.server.command.RootCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -36,9 +37,21 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
     @Mixin
     private ReasonCodeOption reason = new ReasonCodeOption();
 
+    /** Whether a message may have been acknowledged or answered, so that a failure cannot report that nothing has changed. */
+    private volatile boolean hasConsumed;
+
     @Override
     public Integer call() throws IOException {
-        return api.runOperation(this::consumeMessages, Object::toString, _ -> true);
+        try {
+            int exitCode = api.runOperation(this::consumeMessages, Object::toString, _ -> true);
+            return hasConsumed ? RootCommand.EXIT_OUTCOME_UNKNOWN : exitCode;
+        } catch (IllegalStateException failure) {
+            if (!System.out.checkError()) {
+                throw failure;
+            }
+            // RootCommand reports the failed output.
+            return RootCommand.EXIT_OUTCOME_UNKNOWN;
+        }
     }
 
     /** Returns only after a failure. */
@@ -71,6 +84,7 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
 
     /** A notice that was not written must not be acknowledged. */
     private void printMessage(Message message) {
+        hasConsumed = true;
         api.printResult(message, MessagesCommand::formatMessage);
         if (System.out.checkError()) {
             throw new UncheckedIOException(new IOException("cannot write to the standard output"));
@@ -79,7 +93,7 @@ public final class MessagesCommand implements Callable<Integer>, MessageHandler 
 
     private static String formatMessage(Message message) {
         if (message.document() != null) {
-            return message.document();
+            return XmlLines.formatDocument(message.document());
         }
         return "%s transfer_id=%s epoch=%d payer=%d payee=%d amount=%d currency=%s%s%s"
                 .formatted(

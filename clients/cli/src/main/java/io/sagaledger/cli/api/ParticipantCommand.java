@@ -154,26 +154,23 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
-    @Command(name = "quotas", description = "Replace all quotas of a participant. An omitted one is unlimited.")
+    @Command(name = "quotas", description = "Change the quotas of a participant. An omitted one keeps its value.")
     int putQuotas(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
-            @Option(names = "--accounts", paramLabel = "COUNT", description = "The most accounts that it may have.")
-                    @Nullable
-                    Long accounts,
-            @Option(
-                            names = "--open-sagas",
-                            paramLabel = "COUNT",
-                            description = "The most unfinished transfers, holds and refunds that it may have.")
-                    @Nullable
-                    Long openSagas,
-            @Option(names = "--aliases", paramLabel = "COUNT", description = "The most aliases that it may have.")
-                    @Nullable
-                    Long aliases,
+            @Mixin QuotaOptions options,
             @Mixin KeyOption key)
             throws IOException {
+        options.checkOptions();
         return api.runOperation(
-                client -> key.applyTo(client).putQuotas(name, new Participant.Quotas(accounts, openSagas, aliases)),
+                client -> client.listParticipants().thenCompose(participants -> {
+                    Participant.Quotas current = participants.stream()
+                            .filter(participant -> participant.name().equals(name))
+                            .findFirst()
+                            .map(Participant.Summary::quotas)
+                            .orElse(new Participant.Quotas(null, null));
+                    return key.applyTo(client).putQuotas(name, options.applyTo(current));
+                }),
                 participant -> "Quotas: " + formatQuotas(participant.quotas()),
                 _ -> true);
     }

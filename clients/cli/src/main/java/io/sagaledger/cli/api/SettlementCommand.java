@@ -21,10 +21,21 @@ public final class SettlementCommand {
             @Option(names = "--window", paramLabel = "ID", description = "The settlement window that it settles.")
                     @Nullable
                     Integer window,
-            @Mixin KeyOption key)
+            @Option(
+                            names = "--key",
+                            paramLabel = "KEY",
+                            description =
+                                    "The idempotency key. Required without --window. Default: window-ID-CURRENCY.")
+                    @Nullable
+                    String key)
             throws IOException {
+        if (key == null && window == null) {
+            throw new IllegalArgumentException(
+                    "--key is required without --window, so that a repeated command cannot book twice");
+        }
+        String bookingKey = key != null ? key : "window-%d-%s".formatted(window, currency);
         return api.runOperation(
-                client -> client.bookSettlement(participant, key.getOrGenerateKey(), currency, window, amount),
+                client -> client.bookSettlement(participant, bookingKey, currency, window, amount),
                 settlement -> formatPage(new Settlement.Page(List.of(settlement), null)),
                 _ -> true);
     }

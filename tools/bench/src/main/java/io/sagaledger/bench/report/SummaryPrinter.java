@@ -5,9 +5,12 @@ import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Resumption;
 import io.sagaledger.bench.cluster.Takeover;
 import io.sagaledger.bench.metrics.LatencySummary;
+import io.sagaledger.bench.timing.TimeTable;
 import io.sagaledger.bench.timing.TimeTablePrinter;
 import java.io.PrintWriter;
+import java.util.ArrayDeque;
 import java.util.Locale;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the main figures of a report for the terminal. */
@@ -26,11 +29,13 @@ public final class SummaryPrinter {
         if (report.preload() != null) {
             printPreload(report.preload());
         }
+        var tables = new ArrayDeque<>(report.timeTables());
         for (RateReport rate : report.rates()) {
             printRate(report.settings(), rate);
-            report.timeTables().stream()
-                    .filter(table -> table.offeredPerS() == rate.offeredPerS())
-                    .forEach(table -> new TimeTablePrinter(output).printTable(table, rate.latencyMs()));
+            TimeTable table = takeTable(tables, rate.offeredPerS());
+            if (table != null) {
+                new TimeTablePrinter(output).printTable(table, rate.latencyMs());
+            }
         }
         if (report.flood() != null) {
             printFlood(report.flood());
@@ -75,6 +80,11 @@ public final class SummaryPrinter {
         printLine("%nVerdict: %s", verdict.outcome());
         verdict.reasons().forEach(reason -> printLine("  %s", reason));
         output.flush();
+    }
+
+    /** {@code tables} are in the order of the rates, which can repeat. A rate at which no node was measured has none. */
+    static @Nullable TimeTable takeTable(Queue<TimeTable> tables, double offeredPerS) {
+        return !tables.isEmpty() && tables.element().offeredPerS() == offeredPerS ? tables.remove() : null;
     }
 
     private void printRate(RunSettings settings, RateReport rate) {

@@ -2,7 +2,10 @@ package io.sagaledger.model.operation.settings;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.IsoCurrencies;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.ApiRoute;
@@ -45,7 +48,29 @@ public record PutFee(String currency, Settings.FeeSchedule schedule)
         var schedule = new Settings.FeeSchedule(fields.getInteger(Field.FIXED, 0, RequestFields.MAX_INTEGER), (int)
                 fields.getInteger(Field.BASIS_POINTS, 0, Settings.FeeSchedule.BASIS_POINTS_PER_UNIT));
         String currency = FieldParsers.parseCurrency(fields);
-        call.submitSettingsRequest(new PutFee(currency, schedule), _ -> new View.Fee(currency, schedule));
+        Runnable submission =
+                () -> call.submitSettingsRequest(new PutFee(currency, schedule), _ -> new View.Fee(currency, schedule));
+        if (IsoCurrencies.CODES.contains(currency)) {
+            submission.run();
+        } else {
+            checkCurrency(currency, call, submission);
+        }
+    }
+
+    /** Runs {@code submission} if {@code currency} is registered or has a fee, which outlasts the registration. */
+    private static void checkCurrency(String currency, RouteCall call, Runnable submission) {
+        call.submitRequests(List.of(new ListCurrencies(true), new ListFees(true)), responses -> {
+            Response refusal = Problems.createUnknownCurrency(currency);
+            for (Response response : responses) {
+                if (!(response instanceof Response.SettingsExcerpt(Settings excerpt))) {
+                    refusal = response;
+                } else if (excerpt.isKnownCurrency(currency) || excerpt.fees().containsKey(currency)) {
+                    submission.run();
+                    return;
+                }
+            }
+            call.sendView(refusal);
+        });
     }
 
     @Override
