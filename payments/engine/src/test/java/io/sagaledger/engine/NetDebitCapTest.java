@@ -214,6 +214,32 @@ class NetDebitCapTest {
         fixture.assertExactHeadroom(1, CAP - 2_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,true", "1,true", "1,false"})
+    void countsNoHoldWithinOneParticipantThatAwaitsItsApproval(int payeeShard, boolean attested) {
+        var approving = new CapFixture(new TestCluster(), "http://bank.example/approve");
+        approving.cluster.setAttestsPayees(attested);
+        Response.Transfer internal = approving.cluster.runSaga(approving.createRequest(
+                BANK_ACCOUNTS[0],
+                payeeShard == 0 ? createBankAccount(approving) : BANK_ACCOUNTS[payeeShard],
+                5_000,
+                true));
+        approving.cluster.runSaga(approving.createRequest(BANK_ACCOUNTS[0], SHOP_ACCOUNTS[payeeShard], 300, true));
+
+        assertThat(listStepNames(internal)).containsExactly("HOLD", "CHECK");
+        assertThat(approving.cluster.getOwner(0).tasks).hasSize(2);
+        assertThat(approving.readExposure()).isEqualTo(300);
+        approving.putCap(301L);
+        assertThat(approving.cluster.runSaga(approving.createDebit(1, 1)).state())
+                .isEqualTo(TransferState.APPROVING);
+    }
+
+    private static long createBankAccount(CapFixture fixture) {
+        long id = TestCluster.findAccountId(0, 1_000);
+        fixture.cluster.createAccount(id, "bank", 0);
+        return id;
+    }
+
     @Test
     void blocksOnlyNewDebitsWhileTheExposureExceedsALoweredCap() {
         fixture.putCap(CAP);

@@ -84,9 +84,27 @@ final class ReferenceModel {
             finishSaga(saga, refusal);
         } else if (needsApproval(saga.terms.account())) {
             saga.state = TransferState.APPROVING;
+            if (saga.terms.hold()) {
+                queryPayeeParticipant(saga);
+            }
         } else {
             approveSaga(saga);
         }
+    }
+
+    /** No verdict counts until the answer, which precedes the request for approval. */
+    private void queryPayeeParticipant(ModelSaga saga) {
+        long payer = saga.terms.account();
+        long payee = saga.terms.payee();
+        saga.resolving = true;
+        deliveryMillis = 0;
+        sendMessage(
+                payer,
+                payee,
+                () -> sendMessage(
+                        payee,
+                        payer,
+                        () -> decideSaga(saga, TransferState.APPROVING, deliveryMillis, () -> saga.resolving = false)));
     }
 
     void decideSaga(ModelSaga saga, TransferState waitingState, long timeMillis, Runnable decision) {

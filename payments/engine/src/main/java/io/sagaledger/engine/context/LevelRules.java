@@ -342,6 +342,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether a hold finds its payee's participant before it waits for approval, also without a cap. */
+    public boolean findsHoldPayeeBeforeApproval() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether a cap's pool counts exactly. Otherwise its amounts wrap around at 2^63. */
     public boolean countsCapsExactly() {
         return isAtLeast(LEVEL_6);

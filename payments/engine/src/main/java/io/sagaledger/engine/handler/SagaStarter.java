@@ -38,6 +38,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
@@ -448,13 +449,20 @@ final class SagaStarter {
         saga.setPayee(payee);
         state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getRetainedDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
-        if (state.caps.allowances.isCapped(saga.getCapId())) {
+        if (state.caps.allowances.isCapped(saga.getCapId()) || isHoldAwaitingApproval(saga)) {
             saga.setDefinition(SagaDefinitions.getCappedDefinition(saga.getDefinition()));
         }
         if (saga.getDefinition().isMetered()) {
             saga.setFeeSchedule(state.settings.getFeeSchedule(currency));
             saga.setFee(Money.calculateFee(saga.getFeeSchedule(), saga.getAmount()));
         }
+    }
+
+    /** That wait can take months. Without the step {@code reserve_cap}, a hold within one participant would count in its exposure meanwhile. */
+    private boolean isHoldAwaitingApproval(Saga saga) {
+        return saga.getDefinition().getKind() == TransferKind.HOLD
+                && state.context.getRules().findsHoldPayeeBeforeApproval()
+                && state.settings.hasApprovalEndpoint(ApprovalRole.PAYER, saga.getPayerParticipantId());
     }
 
     ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
