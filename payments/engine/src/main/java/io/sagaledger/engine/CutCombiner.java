@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import com.carrotsearch.hppc.LongHashSet;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.handler.CapOperations;
 import io.sagaledger.engine.handler.ParticipantReports;
@@ -20,6 +21,7 @@ import io.sagaledger.model.operation.cap.GetExposures;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -91,11 +94,26 @@ public final class CutCombiner {
         return committedBranches.stream().flatMap(branch -> branch.unappliedMovements().stream());
     }
 
-    public static boolean affectsResult(CutRequest query, Message message) {
+    /** Returns the payer of a message that carries money. */
+    public static long getCutKey(Message message) {
+        return switch (message) {
+            case Credit credit -> credit.getPayer();
+            case StepReply reply -> reply.getPayer();
+            default -> MachineProtocol.NO_CUT_KEY;
+        };
+    }
+
+    public static Predicate<Message> createFilter(CutRequest query) {
+        LongHashSet ids =
+                query instanceof GetAccounts(long[] accounts) ? LongHashSet.from(accounts) : new LongHashSet();
+        return message -> affectsResult(query, ids, message);
+    }
+
+    private static boolean affectsResult(CutRequest query, LongHashSet ids, Message message) {
         if (message instanceof Credit credit) {
             // A part that shows a settlement waits for its credit anyway. Only a result with both sides must add it.
-            return query instanceof GetAccounts(long[] ids)
-                    ? containsId(ids, credit.getPayer()) && containsId(ids, credit.getPayee())
+            return query instanceof GetAccounts
+                    ? ids.contains(credit.getPayer()) && ids.contains(credit.getPayee())
                     : query instanceof GetAudit;
         }
         if (!(message instanceof StepReply reply) || !reply.isExecuted() || reply.isForLeg()) {
@@ -104,14 +122,10 @@ public final class CutCombiner {
         boolean credited = reply.getStep() == Step.Name.CREDIT;
         boolean carriesFees = reply.getStep() == Step.Name.COLLECT_FEES && reply.getMovedAmount() > 0;
         return switch (query) {
-            case GetAccounts(long[] ids) -> credited && containsId(ids, reply.getPayer());
+            case GetAccounts _ -> credited && ids.contains(reply.getPayer());
             case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.getCurrency());
             default -> credited || carriesFees;
         };
-    }
-
-    private static boolean containsId(long[] ids, long id) {
-        return Arrays.stream(ids).anyMatch(other -> other == id);
     }
 
     public Response buildResponse(CutRequest query) {

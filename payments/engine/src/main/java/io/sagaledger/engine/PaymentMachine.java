@@ -297,17 +297,12 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public ApplyResult captureCut(Principal principal, CutRequest query) {
-        return new BranchCaptures(state).addBranches(query, executeRead(principal, query));
+        return new BranchCaptures(state).addBranches(principal, query, executeRead(principal, query));
     }
 
     @Override
     public UnaryOperator<MachineResponse> captureCutSupplement(CutRequest query) {
         return new BranchCaptures(state).captureUndecidedBranches((GetAccounts) query);
-    }
-
-    @Override
-    public boolean affectsCut(CutRequest query, ByteReader message) {
-        return CutCombiner.affectsResult(query, MessageCodec.readMessage(message));
     }
 
     @Override

@@ -16,6 +16,8 @@ import io.sagaledger.model.operation.cap.GetExposures;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -101,6 +103,26 @@ class GroupCutTest {
         assertThat(captureSizes).containsOnly(captureSizes.getFirst());
     }
 
+    @Test
+    void capturesNoCommittedGroupForTheReportOfAnUninvolvedBank() {
+        Principal other = cluster.createParticipant("other", null);
+        fixture.startGroup("key", GROUPS[0]);
+        fixture.deliverUntil(() -> Arrays.stream(PAYEES)
+                .anyMatch(payee -> cluster.getAccount(payee).balance() > 0));
+
+        assertThat(capturePositions(fixture.shop)).hasAtLeastOneElementOfType(Response.WithBranches.class);
+        assertThat(capturePositions(other)).hasOnlyElementsOfType(Response.Positions.class);
+    }
+
+    private List<MachineResponse> capturePositions(Principal caller) {
+        return IntStream.range(0, PAYERS.length)
+                .mapToObj(cluster::getOwner)
+                .<MachineResponse>map(
+                        owner -> owner.resolveResult(owner.machine.captureCut(caller, new GetPositions(null)))
+                                .join())
+                .toList();
+    }
+
     private void checkCuts() {
         for (int mask = 1; mask < 1 << ACCOUNTS.length; mask++) {
             assertThat(listPossibleCommits(streamSetBits(mask)
@@ -119,6 +141,13 @@ class GroupCutTest {
         assertThat(((Response.Positions) cluster.queryCut(new GetPositions("shop"))).listPositions())
                 .extracting(position -> position.received().longValue())
                 .isEqualTo(shopTotal == 0 ? List.of() : List.of(shopTotal));
+        for (Principal caller : List.of(fixture.bank, fixture.shop)) {
+            String name = caller.equals(fixture.bank) ? "bank" : "shop";
+            assertThat(((Response.Positions) cluster.queryCut(caller, new GetPositions(null))).listPositions())
+                    .isEqualTo(((Response.Positions) cluster.queryCut(new GetPositions(name))).listPositions());
+            assertThat(((Response.Exposures) cluster.queryCut(caller, new GetExposures(null))).listExposures())
+                    .isEqualTo(((Response.Exposures) cluster.queryCut(new GetExposures(name))).listExposures());
+        }
         List<ExposureTable.Exposure> exposures =
                 ((Response.Exposures) cluster.queryCut(new GetExposures(null))).listExposures();
         assertThat(sumTerm(exposures, "shop", exposure -> exposure.netSent().longValueExact()))

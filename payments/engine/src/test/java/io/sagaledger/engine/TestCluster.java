@@ -374,18 +374,23 @@ final class TestCluster {
 
     /** Executes a query at a cut, which is consistent because no shard applies anything meanwhile. */
     Response queryCut(Request.CutQuery query) {
+        return queryCut(Principal.OPERATOR, query);
+    }
+
+    Response queryCut(Principal principal, Request.CutQuery query) {
         List<MachineResponse> parts = new ArrayList<>();
         List<UnaryOperator<MachineResponse>> supplements = new ArrayList<>();
         List<ByteReader> inTransit = new ArrayList<>();
         for (int shard : query.getShards(SHARDING)) {
             TestReplica owner = owners.get(shard);
-            parts.add(owner.resolveResult(owner.machine.captureCut(Principal.OPERATOR, query))
+            parts.add(owner.resolveResult(owner.machine.captureCut(principal, query))
                     .join());
             if (parts.getLast().needsSupplement()) {
                 supplements.add(owner.machine.captureCutSupplement(query));
             }
             for (TestReplica.SentMessage message : owner.outbox) {
-                if (query.dependsOnMessages() && owner.machine.affectsCut(query, new ByteReader(message.bytes()))) {
+                if (query.dependsOnMessages()
+                        && PaymentProtocol.INSTANCE.createCutFilter(query).test(new ByteReader(message.bytes()))) {
                     inTransit.add(new ByteReader(message.bytes()));
                 }
             }

@@ -17,12 +17,9 @@ import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -150,6 +147,7 @@ public final class CutParticipant {
             return;
         }
         long[] appliedSequences = state.get().getChannels().copyAppliedSequences();
+        var outboxes = new OutboxIndex(context.getProtocol(), state.get().getChannels());
 
         for (CutQuery query : dueQueries) {
             if (hasSuspendedChannel(query.call.query())) {
@@ -167,7 +165,13 @@ public final class CutParticipant {
                     result,
                     needsSupplement ? machine.captureCutSupplement(query.call.query()) : null,
                     appliedSequences,
-                    listAffectingMessages(query.call.query()));
+                    query.call.query().dependsOnMessages()
+                            ? outboxes.listAffectingMessages(
+                                    query.call.query(),
+                                    query.call
+                                            .query()
+                                            .getShards(context.getTopology().sharding()))
+                            : List.of());
             if (query.tryAddCapture(capture)) {
                 replyIfCaptured(query);
             } else {
@@ -181,24 +185,6 @@ public final class CutParticipant {
         ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
         return suspensions.findSuspendedPeer(0) >= 0
                 && query.getShards(context.getTopology().sharding()).stream().anyMatch(suspensions::isSuspended);
-    }
-
-    /** An outbox is trimmed only by messages from before the cut, so it has every message that is not applied at the cut. */
-    private List<Reply.OutboxMessage> listAffectingMessages(CutRequest query) {
-        if (!query.dependsOnMessages()) {
-            return List.of();
-        }
-        List<Reply.OutboxMessage> messages = new ArrayList<>();
-        for (int shard : new TreeSet<>(query.getShards(context.getTopology().sharding()))) {
-            state.get().getChannels().forEachPayload(shard, (sequence, message) -> {
-                if (state.get().getMachine().affectsCut(query, message.duplicate())) {
-                    int start = message.getPosition();
-                    byte[] payload = Arrays.copyOfRange(message.getArray(), start, start + message.getRemaining());
-                    messages.add(new Reply.OutboxMessage(shard, sequence, payload));
-                }
-            });
-        }
-        return messages;
     }
 
     private void replyIfCaptured(CutQuery query) {

@@ -19,6 +19,7 @@ import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.cut.CutAdvancer;
 import io.sagaledger.replica.cut.CutCoordinator;
+import io.sagaledger.replica.cut.EqualQueryQueue;
 import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.log.EntryDecoder;
@@ -84,6 +85,7 @@ public final class ShardHost implements ConsensusListener {
     private final InstallationPacer installations = new InstallationPacer();
     private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
 
+    private final EqualQueryQueue equalQueries = new EqualQueryQueue(this::startCut);
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
 
@@ -146,7 +148,7 @@ public final class ShardHost implements ConsensusListener {
             Principal principal, MachineRequest request, RequestSource source, Consumer<MachineResponse> callback) {
         switch (request) {
             case CutRequest query when query.capturesSnapshot() -> snapshotQueries.addQuery(principal, query, callback);
-            case CutRequest query -> startCut(principal, query, callback);
+            case CutRequest query -> equalQueries.addQuery(principal, query, callback);
             default -> routeRequest(principal, request, source, callback);
         }
     }

@@ -4,10 +4,13 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.RecordFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What the runtime needs from an application apart from a running state machine. Stateless, and safe on any thread. */
 public interface MachineProtocol {
+    long NO_CUT_KEY = -1;
+
     /** Creates the machine of an empty shard. */
     ReplicatedStateMachine createMachine(MachineConfig config, HistoryWriter history, Consumer<Effect> effects);
 
@@ -54,10 +57,16 @@ public interface MachineProtocol {
      *
      * @param parts what each shard captured, in shard order, and then the supplements; none is a problem
      * @param messagesInTransit the messages between those shards that were in a channel at the cut and {@link
-     *     ReplicatedStateMachine#affectsCut affect it}
+     *     #createCutFilter affect it}
      */
     MachineResponse combineCut(CutRequest query, List<MachineResponse> parts, List<ByteReader> messagesInTransit);
 
     /** Passes the commands of an entry of {@link FeatureLevel#LEVEL_1} to {@code commands}, in order. */
     void translateLevel1Entry(ByteReader entry, CommandSink commands);
+
+    /** Returns the key by which queries find {@code message} in an outbox, or {@link #NO_CUT_KEY} if it affects none. */
+    long getCutKey(ByteReader message);
+
+    /** Returns a test of whether a message changes the result of {@code query} if it is in its channel at the cut. */
+    Predicate<ByteReader> createCutFilter(CutRequest query);
 }

@@ -73,9 +73,6 @@ public interface ReplicatedStateMachine {
      */
     UnaryOperator<MachineResponse> captureCutSupplement(CutRequest query);
 
-    /** Returns whether {@code message}, from an outbox, changes the result of {@code query} if it is in its channel at the cut. */
-    boolean affectsCut(CutRequest query, ByteReader message);
-
     /** Returns the hash under which the owner reserves the key of a keyed write until it is applied. */
     long hashKey(MachineRequest write);
 

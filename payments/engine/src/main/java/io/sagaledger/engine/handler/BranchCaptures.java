@@ -13,6 +13,7 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -24,17 +25,29 @@ import org.jspecify.annotations.Nullable;
 /** Captures the movements that committed groups have yet to apply at a cut. Groups that wait for a decision cost a read nothing. */
 public record BranchCaptures(MachineState state) {
     /** Adds the committed branches that can affect {@code query} to {@code part}, which this shard has captured for it. */
-    public ApplyResult addBranches(CutRequest query, ApplyResult part) {
+    public ApplyResult addBranches(Principal principal, CutRequest query, ApplyResult part) {
         if (query instanceof GetAccounts(long[] accounts)) {
             List<Branch> branches = state.groups.listCommittedBranchesOf(accounts);
             return wrapPart(part, captureBranches(branches, accounts), state.groups.hasUndecidedBranch(accounts));
         }
         // Any other cut includes every coordinator, which reports the branches that do not know of a commit yet.
+        // Both select by the same statuses, so a branch is reported whenever it replaces a presumed one.
         List<BranchCapture> branches = Stream.concat(
-                        state.groups.listCommittedBranches().stream().map(branch -> captureBranch(branch, _ -> true)),
-                        state.groups.listCommittedGroups().stream().flatMap(this::presumeBranches))
+                        state.groups.listCommittedBranches().stream()
+                                .filter(branch -> branch.sides().stream()
+                                        .anyMatch(side -> isVisible(principal, side.leg(), side.status())))
+                                .map(branch -> captureBranch(branch, _ -> true)),
+                        state.groups.listCommittedGroups().stream().flatMap(group -> presumeBranches(principal, group)))
                 .toList();
         return wrapPart(part, branches, false);
+    }
+
+    /** A participant's report counts only the debits that it pays or receives. A leg has its {@code status} on its payer's shard and its coordinator. */
+    private static boolean isVisible(Principal principal, GroupLeg leg, GroupMessage.@Nullable LegStatus status) {
+        return principal.isOperator()
+                || (status != null
+                        && (leg.payerParticipantId() == principal.participantId()
+                                || status.payeeParticipantId() == principal.participantId()));
     }
 
     /** The result selects, by the commits that other shards know, the branches that are undecided here now. */
@@ -80,11 +93,12 @@ public record BranchCaptures(MachineState state) {
         return new BranchCapture(state.context.getShard(), branch.getGroupId(), false, movements);
     }
 
-    private Stream<BranchCapture> presumeBranches(OpenGroup group) {
+    private Stream<BranchCapture> presumeBranches(Principal principal, OpenGroup group) {
         return group.legs().stream()
                 .filter(leg -> !group.isLegTerminal(leg.index()))
-                .flatMap(leg -> streamUnappliedMovements(
-                        new Branch.Side(leg, group.legStatuses().findStatus(leg.index()), true)))
+                .map(leg -> new Branch.Side(leg, group.legStatuses().findStatus(leg.index()), principal.isOperator()))
+                .filter(side -> isVisible(principal, side.leg(), side.status()))
+                .flatMap(BranchCaptures::streamUnappliedMovements)
                 .collect(Collectors.groupingBy(
                         movement -> state.context.getSharding().getShard(movement.account())))
                 .entrySet()

@@ -9,6 +9,7 @@ import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.history.StoredTransferRow;
 import io.sagaledger.engine.history.TimeSearch;
 import io.sagaledger.engine.level1.EntryTranslator;
+import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.table.PageCopier;
@@ -38,6 +39,7 @@ import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.replica.machine.WriteLookup;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Connects the payment state machine, and its requests and responses, to the replica runtime. */
@@ -144,6 +146,17 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public boolean isUnauthorized(MachineResponse response) {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.UNAUTHORIZED;
+    }
+
+    @Override
+    public long getCutKey(ByteReader message) {
+        return CutCombiner.getCutKey(MessageCodec.readMessage(message));
+    }
+
+    @Override
+    public Predicate<ByteReader> createCutFilter(CutRequest query) {
+        Predicate<Message> filter = CutCombiner.createFilter(query);
+        return message -> filter.test(MessageCodec.readMessage(message));
     }
 
     @Override

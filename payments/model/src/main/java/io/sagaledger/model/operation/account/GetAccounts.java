@@ -44,10 +44,18 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
 
     private static final int MAX_ACCOUNT_COUNT = 1_000;
 
+    /** A shard copies the accounts at every cut that the query may select, so fewer large reads than small ones may run at once. */
+    private static final int ACCOUNTS_PER_FAN_OUT_REQUEST = 4;
+
     /** An empty {@code ids} is refused, so that a client with an empty list of ids does not get other accounts. */
     private static void executeRoute(RequestFields fields, RouteCall call) {
         if (fields.isPresent(Field.IDS)) {
-            call.submitRequest(parseFields(fields));
+            GetAccounts query = parseFields(fields);
+            int shardCount =
+                    query.getShards(new Sharding(fields.getShardCount())).size();
+            call.runFanOut(
+                    Math.max(shardCount, query.accounts.length / ACCOUNTS_PER_FAN_OUT_REQUEST),
+                    () -> call.submitRequest(query));
         } else {
             ListAccounts.executeRoute(fields, call);
         }
@@ -75,6 +83,11 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
     @Override
     public Set<Integer> getShards(Sharding sharding) {
         return Arrays.stream(accounts).mapToObj(sharding::getShard).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
+    public long[] getCutKeys() {
+        return accounts;
     }
 
     @Override
