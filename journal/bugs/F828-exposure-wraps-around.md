@@ -24,7 +24,7 @@ The pool's available amount had the same flaw for a capped bank that receives as
 - A read is exact at any level. `ExposureTable` adds a row of high bits for a part from 2^48, under an id that 0.5.0 ignores.
 - From level 6, `PoolAmounts` counts exactly, and a recount beyond 64 bits is a `WideRecountReply`. Grants and targets stay longs, because the pool hands out at most 2^62.
 - A change of a cap derives the available amount again, so putting the cap once more corrects a pool that wrapped around at level 5.
-- `exposure` and `headroom` are `BigInteger` in the Java client, like the positions.
+- The Java client has `exactExposure` and `exactHeadroom` as `BigInteger`. The first version changed the types of `exposure` and `headroom`, which broke every program that reads them, so those stay longs and throw beyond 64 bits.
 
 A shard's allowance, which each capped payment changes, is still a long. It would wrap around only if that shard received over 2^62 for one bank while it had no answer from the pool, and the bank would then have too little headroom until its cap is put again.
 

@@ -66,8 +66,8 @@ public final class CapCommand {
                 usage.participant(),
                 usage.currency(),
                 usage.amount(),
-                usage.exposure(),
-                usage.headroom(),
+                usage.exactExposure(),
+                usage.exactHeadroom(),
                 usage.reserved(),
                 usage.settled()));
         return table.formatRows();
