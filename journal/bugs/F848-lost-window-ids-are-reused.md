@@ -22,4 +22,4 @@ The operator must skip at least one id after each recovery or restore, or all la
 
 ## Tests
 
-Both tests of `LostWindowTest` failed before the fix. Two tests of `WindowTest` expected an unmarked window without a skip, which was this bug; one now skips, and the other expects the mark.
+Both tests of `LostWindowTest` failed before the fix. Two tests of `WindowTest` and one of `BackupTest` expected an unmarked window without a skip, which was this bug. They now expect the mark, or skip first.

@@ -33,4 +33,4 @@ pays the new account, as a late retry of any payment does, and the loss stays li
 
 ## Test
 
-`ReusedKeyOfLossTest`. Its first form failed before the fix with a balance of 0 instead of 100.
+`ReusedKeyOfLossTest`. Without the fix, 8 of its 12 cases fail; the others are retries that must keep working.

@@ -200,7 +200,11 @@ class BackupTest {
 
         assertThat(client.listWindows(3, null).get().windows())
                 .extracting(Window::recovered)
-                .containsExactly(false, true, false);
+                .containsExactly(true, true, false);
+        client.closeWindow(4).get();
+        assertThat(client.listWindows(5, null).get().windows())
+                .extracting(Window::recovered)
+                .containsExactly(false, true, true, true, false);
         String export = new ExportFiles(cluster.getDirectory(), directory).exportTable("window.csv", "--window=2");
         assertThat(ExportFiles.queryRows(
                         "SELECT count(*) FROM %s WHERE payer IS NOT NULL AND payee IS NOT NULL".formatted(export)))
