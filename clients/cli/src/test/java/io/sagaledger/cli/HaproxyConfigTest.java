@@ -2,7 +2,6 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -29,8 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Runs {@code deploy/haproxy.cfg} in front of a mock node, which answers the first request for each path slowly. */
 @Timeout(120)
@@ -193,7 +190,6 @@ class HaproxyConfigTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F869", withExceptions = MultipleFailuresError.class)
     void keepsARunningRequestWhenItsNodeAnswersTheHealthChecksWith503() throws Exception {
         failsChecksDuringRequest = true;
         // A pause of this process cannot make a check time out.
@@ -203,7 +199,9 @@ class HaproxyConfigTest {
                 .exceptionally(_ -> 0)
                 .join();
 
-        assertAll(() -> assertThat(status).isEqualTo(200));
+        assertThat(status).isEqualTo(200);
+        assertThat(sendRequest(client, port, "/v1/participants").join()).isEqualTo(503);
+        assertThat(requestedPaths).containsExactly("/v1/cluster/moves");
     }
 
     private static CompletableFuture<Integer> sendRequest(HttpClient client, int port, String path) {
