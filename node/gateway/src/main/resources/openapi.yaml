@@ -558,7 +558,7 @@ paths:
           schema: {type: string, enum: [holds, recalls, 'holds,recalls']}
         - name: from
           in: query
-          description: Starts at the transfers that ended at or after this time. It cannot be combined with cursor.
+          description: Starts at the transfers that ended at or after this time, which may be at most 2 s ahead. It cannot be combined with cursor.
           schema: {type: string, format: date-time}
         - name: partition
           in: query

@@ -2,7 +2,6 @@ package io.sagaledger.gateway;
 
 import static io.sagaledger.gateway.FakeBackend.OPERATOR_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.model.Response;
@@ -12,8 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Checks the start time and the partitions of an event stream. */
 class EventSelectionTest extends EventTestBase {
@@ -75,6 +72,7 @@ class EventSelectionTest extends EventTestBase {
         "partition=2&partition_count=2, partition",
         "partition=0&partition_count=4, partition_count",
         "from=yesterday, from",
+        "from=9000-01-01T00:00:00Z, from",
         "from=2027-01-08T03:04:05Z&cursor=now, from"
     })
     void refusesInvalidSelection(String query, String expectedField) throws Exception {
@@ -82,16 +80,6 @@ class EventSelectionTest extends EventTestBase {
 
         assertThat(reply.status()).isEqualTo(400);
         assertThat(reply.getText("field")).isEqualTo(expectedField);
-    }
-
-    @Test
-    @ExpectedToFail(value = "F904", withExceptions = MultipleFailuresError.class)
-    void refusesAStartTimeInTheFuture() throws Exception {
-        int status = sendUnchecked(
-                        buildRequest(OPERATOR_TOKEN, "GET /v1/events?follow=false&from=9000-01-01T00:00:00Z", ""))
-                .statusCode();
-
-        assertAll(() -> assertThat(status).isEqualTo(400));
     }
 
     private List<JsonNode> readAll(String query) throws Exception {

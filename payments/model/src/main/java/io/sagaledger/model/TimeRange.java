@@ -13,7 +13,7 @@ public record TimeRange(long fromMillis, long toMillis) {
     public static final TimeRange ALL = new TimeRange(0, Long.MAX_VALUE);
 
     /** A range that has ended by the client's clock may end slightly later by the cluster's. */
-    private static final long MAX_CLIENT_CLOCK_LEAD_MILLIS = 2_000;
+    public static final long MAX_CLIENT_CLOCK_LEAD_MILLIS = 2_000;
 
     private static final int MAX_YEAR = 9_999;
     private static final int NANOS_PER_MILLI = 1_000_000;

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.FieldSet;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,6 +67,13 @@ final class EventStreamOpener {
         this.fromMillis = fields.hasValue(Field.FROM)
                 ? Math.max(1, TimeRange.parseFields(fields).fromMillis())
                 : 0;
+        long logTimeMillis = context.gateway().backend().getLogTimeMillis();
+        if (fromMillis > logTimeMillis + TimeRange.MAX_CLIENT_CLOCK_LEAD_MILLIS) {
+            throw Fields.createViolation(
+                    Field.FROM,
+                    "must not be in the future; the cluster's time is %s. Use cursor=now for new events."
+                            .formatted(Instant.ofEpochMilli(logTimeMillis)));
+        }
         EventPartition partition = EventPartition.parseFields(fields);
         this.subscription = new EventSubscription(request.credential().principal(), heldKinds, partition);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);

@@ -3,6 +3,7 @@ package io.sagaledger.model.operation.transfer;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
@@ -61,6 +62,14 @@ public record ListEvents(
     /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
     public static ListEvents createEndQuery(int shard) {
         return new ListEvents(shard, END_OF_HISTORY, 1, true);
+    }
+
+    /** A later entry could add an event before {@code fromMillis}. The gateway refuses a time that is further ahead. */
+    @Override
+    public long getMinLogTimeMillis(long nowMillis) {
+        return Math.max(
+                Request.ForShard.super.getMinLogTimeMillis(nowMillis),
+                Math.min(fromMillis, nowMillis + TimeRange.MAX_CLIENT_CLOCK_LEAD_MILLIS));
     }
 
     @Override
