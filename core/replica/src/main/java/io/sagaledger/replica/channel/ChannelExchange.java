@@ -16,6 +16,7 @@ public final class ChannelExchange {
     private final HostContext context;
     private final ChannelLinks links;
     private final DestinationTable destinations;
+    private final AvailabilityMonitor availability;
     private final ByteReader content = new ByteReader(new byte[0]);
     private final ResendGuard resends = new ResendGuard();
     private final ResendGuard resendRequests = new ResendGuard();
@@ -34,6 +35,7 @@ public final class ChannelExchange {
         int groupCount = context.getTopology().sharding().getGroupCount();
         links = new ChannelLinks(context);
         destinations = new DestinationTable(links, context.getSite(), groupCount);
+        availability = new AvailabilityMonitor(links, context.getTopology().sharding());
         senders = new ChannelSender[groupCount];
         receivers = new ChannelReceiver[groupCount];
         nextSubscriptionNanos = new long[groupCount];
@@ -41,7 +43,7 @@ public final class ChannelExchange {
     }
 
     public ChannelSender addSender(ChannelPorts ports) {
-        var sender = new ChannelSender(context, ports, links, destinations, resends, () -> maxProbeCount);
+        var sender = new ChannelSender(context, ports, links, destinations, availability, resends, () -> maxProbeCount);
         countSenders(1);
         senders[ports.replica().getShard()] = sender;
         return sender;
@@ -119,6 +121,7 @@ public final class ChannelExchange {
 
     private void onPositionHeader(ChannelLink link, PositionHeader header) {
         if (header.serving()) {
+            availability.recordServingReplica(header.destination());
             destinations.recordReport(header.destination(), link.getSite(), context.getNowNanos());
         }
         if (link.getSite() == context.getSite()
@@ -143,9 +146,18 @@ public final class ChannelExchange {
             if (sender != null) {
                 sender.addRelaySubscription(argument);
             }
+        } else if (type == RowType.AVAILABILITY_QUERY) {
+            availability.onQuery(link, destination, source, argument, this::isServing);
+        } else if (type == RowType.AVAILABILITY_REPORT) {
+            availability.onReport(destination, argument);
         } else if (receiver != null) {
             receiver.onControl(link, type, source, sequence, argument);
         }
+    }
+
+    private boolean isServing(int shard) {
+        ChannelSender sender = senders[shard];
+        return sender != null && sender.isServing();
     }
 
     /** Moves this cycle's rows to their frames. */

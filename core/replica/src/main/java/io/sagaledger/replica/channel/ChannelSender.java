@@ -32,6 +32,7 @@ public final class ChannelSender implements ChannelProgress {
     private final int localSite;
     private final ChannelLinks links;
     private final DestinationTable destinations;
+    private final AvailabilityMonitor availability;
     private final ResendGuard resends;
     private final IntSupplier maxProbeCount;
     private final SiteSubscriptions relayedSites = new SiteSubscriptions();
@@ -62,12 +63,14 @@ public final class ChannelSender implements ChannelProgress {
             ChannelPorts ports,
             ChannelLinks links,
             DestinationTable destinations,
+            AvailabilityMonitor availability,
             ResendGuard resends,
             IntSupplier maxProbeCount) {
         this.context = context;
         this.ports = ports;
         this.links = links;
         this.destinations = destinations;
+        this.availability = availability;
         this.resends = resends;
         this.maxProbeCount = maxProbeCount;
         replica = ports.replica();
@@ -185,9 +188,13 @@ public final class ChannelSender implements ChannelProgress {
         return window == null || window.admitMessage(backlog, participantId);
     }
 
-    /** Returns whether {@code destination} has left a message unconfirmed for longer than a change of its owner explains. */
+    /** Returns whether {@code destination} has left a message unconfirmed, or has had no serving replica, for longer than a change of its owner explains. */
     public boolean isBlocked(int destination) {
-        return stalls.isBlocked(destination);
+        return stalls.isBlocked(destination) || availability.isUnavailable(destination);
+    }
+
+    boolean isServing() {
+        return replica.isServing();
     }
 
     void onPosition(int destination, long appliedSequence, long cutNumber) {
@@ -252,6 +259,10 @@ public final class ChannelSender implements ChannelProgress {
         relayedSites.removeExpiredSites(nowNanos);
         if (replica.isServing()) {
             stalls.onTick(nowNanos, maxProbeCount.getAsInt());
+            // An older node cannot decode the queries.
+            if (ports.featureLevel().getAsInt() >= FeatureLevel.LEVEL_6) {
+                availability.onTick(shard, nowNanos);
+            }
             largeMessages.onTick(nowNanos);
             if (!windows.isEmpty()) {
                 windows.entrySet().removeIf(entry -> updateWindow(entry.getKey(), entry.getValue()) == 0);

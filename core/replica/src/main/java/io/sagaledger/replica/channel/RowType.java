@@ -29,7 +29,11 @@ enum RowType implements Coded {
     /** To the source: relay, for a few seconds, the messages of all destinations whose owner is in the argument's site. */
     RELAY_SUBSCRIPTION(10),
     /** To the destination: report the positions, for a few seconds, to the sources in the argument's site too. */
-    POSITION_SUBSCRIPTION(11);
+    POSITION_SUBSCRIPTION(11),
+    /** From a source of feature level 6 or higher: does the destination have a serving replica? See {@link AvailabilityMonitor}. */
+    AVAILABILITY_QUERY(12),
+    /** To that source: it has. */
+    AVAILABILITY_REPORT(13);
 
     private static final CodeTable<RowType> CODES = CodeTable.of(RowType.class);
 
