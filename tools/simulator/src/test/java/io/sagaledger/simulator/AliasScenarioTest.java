@@ -3,7 +3,6 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.AliasType;
@@ -29,8 +28,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class AliasScenarioTest {
     private static final int OPERATOR_ID = Principal.OPERATOR.participantId();
@@ -103,7 +100,6 @@ class AliasScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F868", withExceptions = MultipleFailuresError.class)
     void paysAnAliasAfterTheSiteOfItsMoveHasFailed() {
         AliasHash alias = createAliasInShard(1);
         scenario.runFor(SECOND);
@@ -121,8 +117,11 @@ class AliasScenarioTest {
         scenario.getNodes("s5n1", "s5n2").forEach(SimulatedNode::crashProcess);
         Response response = scenario.awaitResponse(payment);
 
+        assertThat(response).isInstanceOfSatisfying(Response.Transfer.class, transfer -> {
+            assertThat(transfer.state()).isEqualTo(TransferState.COMPLETED);
+            assertThat(transfer.payee()).isEqualTo(payee);
+        });
         scenario.close();
-        assertAll(() -> assertThat(response).isInstanceOf(Response.Transfer.class));
     }
 
     private AliasHash createAliasInShard(int shard) {

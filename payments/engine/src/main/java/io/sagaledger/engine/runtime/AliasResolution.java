@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * or by its stored outcome if the original does not hold that id.
  */
 final class AliasResolution {
-    /** Covers the barrier of a move, and a takeover during it. */
-    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(FencedWrite.TIMEOUT_MILLIS);
+    /** A change renews its fence until its deadline, and an abandoned fence lasts as long again. The rest covers a takeover. */
+    private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * FencedWrite.TIMEOUT_MILLIS + 2_000);
 
     /** Equal for an alias that does not exist and for another participant's, which only the rate-limited lookup tells apart. */
     private static final Response.Problem PAYER_NOT_FOUND = new Response.Problem(
@@ -52,6 +52,7 @@ final class AliasResolution {
     private @Nullable MachineResponse failure;
     private int pendingReadCount;
     private int rejectionCount;
+    private long firstRejectionAgeNanos;
 
     AliasResolution(CreateTransfer transfer, WriteCall call, TransferCompletion completion) {
         this.completion = completion;
@@ -127,8 +128,7 @@ final class AliasResolution {
     /** An unknown payee is submitted too, because the request can be a retry. */
     private void submitTransfer() {
         submitWith(payer, response -> {
-            if (Problems.STALE_ALIAS.equals(response) && call.getAgeNanos() < TIMEOUT_NANOS) {
-                rejectionCount++;
+            if (Problems.STALE_ALIAS.equals(response) && tryCountRejection()) {
                 resolveAliases();
             } else if (mayRetryOtherPayer(response)) {
                 findOriginal(true, () -> completion.completeCall(response));
@@ -136,6 +136,14 @@ final class AliasResolution {
                 completion.completeCall(response);
             }
         });
+    }
+
+    /** Returns false after the timeout, which excludes the first attempt's wait for admission. */
+    private boolean tryCountRejection() {
+        if (rejectionCount++ == 0) {
+            firstRejectionAgeNanos = call.getAgeNanos();
+        }
+        return call.getAgeNanos() - firstRejectionAgeNanos < TIMEOUT_NANOS;
     }
 
     /** The alias's present account can decline or refuse a retry of what its previous account has paid. A client repeats a request after a temporary error. */
