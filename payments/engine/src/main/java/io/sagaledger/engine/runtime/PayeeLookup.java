@@ -13,6 +13,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
+import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WriteCall;
@@ -57,9 +58,13 @@ enum PayeeLookup implements WriteLookup {
                 ? ClaimResolution.createFirstClaim(
                         write.getPrincipal(), (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE))
                 : null;
-        return claim == null || !mayOwnAccount(write.getPrincipal(), claim.account(), machine)
-                ? null
-                : RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
+        if (claim == null || !mayOwnAccount(write.getPrincipal(), claim.account(), machine)) {
+            return null;
+        }
+        RequestRow companion =
+                RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
+        companion.setSource(RequestSource.FOLLOW_UP);
+        return companion;
     }
 
     /** A claim precedes the authorization of its transfer. Below level 6, its grant would cover the transfer of the account's real participant. */
