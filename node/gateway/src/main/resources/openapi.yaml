@@ -185,7 +185,7 @@ paths:
       operationId: closeWindow
       tags: [windows]
       summary: Close a settlement window and open the next (operator)
-      description: Payments continue meanwhile. It answers once the window is closed, and a repetition has no further effect. While the open window is marked as recovered, a later id also closes and marks the windows through it.
+      description: Payments continue meanwhile. It answers once the window is closed, and a repetition has no further effect. While the open window is marked as recovered, a later id also closes and marks the windows through it. Until such a close, each new window is marked too.
       parameters:
         - $ref: '#/components/parameters/WindowId'
       responses:
