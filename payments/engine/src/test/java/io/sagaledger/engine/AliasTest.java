@@ -131,10 +131,25 @@ class AliasTest {
     }
 
     @Test
-    @ExpectedToFail(value = "F866", withExceptions = MultipleFailuresError.class)
     void keepsAcceptingAnAttestationAfterClosuresInEveryBucketOfItsShard() {
         Response.AliasAttestation old = resolveAlias();
         closeAccountsInEveryBucket();
+
+        Response response = cluster.submitRequest(sender, createPayment("key", old));
+
+        assertThat(response).isInstanceOf(Response.Transfer.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F966", withExceptions = MultipleFailuresError.class)
+    void keepsAcceptingAnAttestationAfterTwoBarriersOfOtherAliases() {
+        List<AliasHash> others = streamAliases(ALIAS_SHARD).skip(1).limit(600).toList();
+        others.forEach(
+                other -> cluster.submitRequest(receiver, new CreateAlias(other, PAYEE, receiver.participantId())));
+        Response.AliasAttestation old = resolveAlias();
+        others.subList(1, others.size()).forEach(other -> cluster.submitRequest(receiver, new DeleteAlias(other)));
+        assertThat(executeWrite(receiver, new DeleteAlias(others.getLast()))).isInstanceOf(Response.Alias.class);
+        assertThat(executeWrite(receiver, new DeleteAlias(others.getFirst()))).isInstanceOf(Response.Alias.class);
 
         Response response = cluster.submitRequest(sender, createPayment("key", old));
 

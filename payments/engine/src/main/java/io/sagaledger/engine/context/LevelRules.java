@@ -402,6 +402,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether the barrier of a closure leaves the attestations of aliases valid. */
+    public boolean separatesAliasBuckets() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

@@ -79,6 +79,14 @@ final class BucketMinimums {
         return row;
     }
 
+    void copyFrom(BucketMinimums source) {
+        for (int shard = 0; shard < rows.length; shard++) {
+            long[] row = source.rows[shard];
+            greatestMinimums[shard] = source.greatestMinimums[shard];
+            rows[shard] = row == null ? null : row.clone();
+        }
+    }
+
     void writeTo(ByteWriter writer) {
         for (int shard = 0; shard < rows.length; shard++) {
             writer.writeVarLong(greatestMinimums[shard]);

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Message;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The aliases of each shard's latest barrier that had any. An attestation in flight is seldom more than one barrier behind, so changing
@@ -15,13 +16,13 @@ final class ChangedAliases {
 
     private static final int[] NONE = {};
 
-    private final BucketMinimums minimumNumbers;
+    private final List<BucketMinimums> minimumNumbers;
     private final long[] barrierNumbers;
 
     /** Each is sorted. */
     private final int[][] fingerprintsByShard;
 
-    ChangedAliases(BucketMinimums minimumNumbers, int shardCount) {
+    ChangedAliases(List<BucketMinimums> minimumNumbers, int shardCount) {
         this.minimumNumbers = minimumNumbers;
         barrierNumbers = new long[shardCount];
         fingerprintsByShard = new int[shardCount][];
@@ -41,7 +42,7 @@ final class ChangedAliases {
         long bucketMask = Arrays.stream(fingerprintsByShard[shard])
                 .mapToLong(BucketMinimums::toBucketMask)
                 .reduce(0, (left, right) -> left | right);
-        minimumNumbers.raiseMinimums(shard, barrierNumbers[shard], bucketMask);
+        minimumNumbers.forEach(minimums -> minimums.raiseMinimums(shard, barrierNumbers[shard], bucketMask));
         barrierNumbers[shard] = barrier.number();
         fingerprintsByShard[shard] =
                 barrier.aliasFingerprints().stream().mapToInt(Integer::intValue).toArray();

@@ -34,6 +34,9 @@ public final class CreditBarriers {
     /** The least barrier number of a valid attestation. */
     private final BucketMinimums minimumNumbers;
 
+    /** The same for aliases, whose stale attestation has no fallback. It equals {@link #minimumNumbers} below level 6. */
+    private final BucketMinimums minimumAliasNumbers;
+
     /** The least sequence of a saga that started after the last barrier. A saga does not store its attestation. */
     private final BucketMinimums minimumSequences;
 
@@ -67,7 +70,8 @@ public final class CreditBarriers {
         int shardCount = context.getSharding().shardCount();
         minimumNumbers = new BucketMinimums(shardCount);
         minimumSequences = new BucketMinimums(shardCount);
-        changedAliases = new ChangedAliases(minimumNumbers, shardCount);
+        minimumAliasNumbers = new BucketMinimums(shardCount);
+        changedAliases = new ChangedAliases(List.of(minimumNumbers, minimumAliasNumbers), shardCount);
         repliedNumbers = new long[shardCount];
         laggingShardCount = shardCount;
     }
@@ -89,7 +93,7 @@ public final class CreditBarriers {
 
     /** Returns whether an attestation of {@code alias} with {@code attestedNumber} may start a transfer. */
     public boolean isCurrent(int aliasShard, AliasHash alias, long attestedNumber) {
-        return isCurrent(aliasShard, alias.getShardKey(), attestedNumber)
+        return minimumAliasNumbers.isReached(aliasShard, alias.getShardKey(), attestedNumber)
                 && !changedAliases.hasChanged(aliasShard, alias.getShardKey(), attestedNumber);
     }
 
@@ -173,6 +177,12 @@ public final class CreditBarriers {
     private void raiseMinimums(int payeeShard, Message.Barrier barrier) {
         minimumNumbers.raiseMinimums(payeeShard, barrier.number(), barrier.bucketMask());
         minimumSequences.raiseMinimums(payeeShard, lastSagaSequence.getAsLong() + 1, barrier.bucketMask());
+        // The mask has an alias only if the list is full. The barrier of a reset needs no exception, because both
+        // shards apply that reset.
+        if (!context.getRules().separatesAliasBuckets()
+                || barrier.aliasFingerprints().size() == ChangedAliases.MAX_COUNT_PER_BARRIER) {
+            minimumAliasNumbers.raiseMinimums(payeeShard, barrier.number(), barrier.bucketMask());
+        }
         changedAliases.applyBarrier(payeeShard, barrier);
         context.getStateHash()
                 .add(
@@ -183,6 +193,7 @@ public final class CreditBarriers {
     public void applyReply(int sourceShard, Message.BarrierReply reply) {
         if (minimumNumbers.getGreatestMinimum(sourceShard) == UNKNOWN_MINIMUM) {
             minimumNumbers.setMinimums(sourceShard, reply.senderNumber());
+            minimumAliasNumbers.setMinimums(sourceShard, reply.senderNumber());
         }
         recordReply(sourceShard, reply.answeredNumber());
         continueFlush();
@@ -219,6 +230,7 @@ public final class CreditBarriers {
         if (context.getRules().sendsIrrevocableCredits()) {
             applyResumption(peerShard);
             minimumNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);
+            minimumAliasNumbers.setMinimums(peerShard, UNKNOWN_MINIMUM);
             changedAliases.clearShard(peerShard);
             context.sendMessage(peerShard, new Message.Barrier(barrierNumber, BucketMinimums.ALL_BUCKETS, List.of()));
         }
@@ -236,6 +248,9 @@ public final class CreditBarriers {
             minimumSequences.writeTo(writer);
             changedAliases.writeTo(writer);
             writer.writeList(unsentAliases, (fingerprint, target) -> target.writeInt(fingerprint));
+            if (context.getRules().separatesAliasBuckets()) {
+                minimumAliasNumbers.writeTo(writer);
+            }
         }
     }
 
@@ -252,6 +267,11 @@ public final class CreditBarriers {
             minimumSequences.restore(reader);
             changedAliases.restore(reader);
             unsentAliases.addAll(reader.readList(ByteReader::readInt));
+            if (context.getRules().separatesAliasBuckets()) {
+                minimumAliasNumbers.restore(reader);
+            } else {
+                minimumAliasNumbers.copyFrom(minimumNumbers);
+            }
         }
     }
 }
