@@ -32,6 +32,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A restore from the archive would lose the last {{ $value | humanizeDuration }} of writes"
+      - alert: SagaledgerBackupMissing
+        # The age stays 0 on every node only without a writable archive.
+        expr: max(sagaledger_backup_age_seconds) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has no writable archive, so nothing is backed up continuously"
       - alert: SagaledgerSagaStuck
         # A replica that is behind counts only while no replica of its shard serves.
         expr: >
@@ -64,6 +71,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no owner"
+      - alert: SagaledgerQuorumAtRisk
+        # A minority that is cut off can still be scraped. The last condition excludes failures of Prometheus alone.
+        expr: >
+          min(count by (shard) (sagaledger_shard_serving == 1 and on (instance) sagaledger_has_quorum == 1)) <= 3
+          and on () max(sagaledger_unreachable_nodes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard has only {{ $value }} of its 5 replicas, and payments stop below 3"
       - alert: SagaledgerReplicaLagging
         expr: sagaledger_shard_lag_entries > 1000 or sagaledger_shard_serving == 0
         for: 2m
@@ -244,6 +260,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.participant }} has used 90% or more of its net debit cap in {{ $labels.currency }}"
+      - alert: SagaledgerParticipantOffline
+        # The range covers a bank that keeps reconnecting without acknowledging, and a change of the reporting node.
+        expr: max by (participant) (max_over_time(sagaledger_approval_offline[1m])) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.participant }} has no working stream or reachable endpoint, and has not signed off"
       - alert: SagaledgerApprovalEndpointDown
         expr: >
           sum by (participant) (rate(sagaledger_approval_post_failures_total[1m]))

@@ -448,3 +448,57 @@ tests:
         exp_samples: []
       - {expr: *CapHeadroomLow, eval_time: 12m, exp_samples: [{labels: '{participant="north", currency="EUR"}', value: 1}]}
       - {expr: *CapHeadroomLow, eval_time: 21m, exp_samples: []}
+  - name: a bank is offline for 20 s, and another for most of the time from minute 10 on
+    interval: 10s
+    input_series:
+      - {series: 'sagaledger_approval_offline{instance="a", participant="brief"}', values: 0x60 1 1 0x60}
+      - {series: 'sagaledger_approval_offline{instance="a", participant="down"}', values: 0x60 1 1 0 1 1 0 stale}
+      - {series: 'sagaledger_approval_offline{instance="b", participant="down"}', values: _x68 1 0 1x10 0x20}
+    promql_expr_test:
+      - expr: &ParticipantOffline count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerParticipantOffline", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - {expr: *ParticipantOffline, eval_time: 12m10s, exp_samples: [{labels: '{participant="down"}', value: 1}]}
+      - {expr: *ParticipantOffline, eval_time: 15m, exp_samples: []}
+  - name: the archive is removed at minute 15, and one node never uploads
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_backup_age_seconds{instance="a"}', values: 15x14 0x20}
+      - {series: 'sagaledger_backup_age_seconds{instance="b"}', values: 0x35}
+    promql_expr_test:
+      - expr: &BackupMissing count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerBackupMissing", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - {expr: *BackupMissing, eval_time: 25m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: one site dies at minute 5, and another is cut off from minute 10 to 20
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_shard_serving{instance="a", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="a"}', values: 1x40}
+      - {series: 'sagaledger_shard_serving{instance="b", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="b"}', values: 1x40}
+      - {series: 'sagaledger_shard_serving{instance="c", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="c"}', values: 1x40}
+      - {series: 'sagaledger_shard_serving{instance="d", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="d"}', values: 1x9 0x9 1x20}
+      - {series: 'sagaledger_shard_serving{instance="e", shard="1"}', values: 1x4 stale}
+      - {series: 'sagaledger_has_quorum{instance="e"}', values: 1x4 stale}
+      - {series: 'sagaledger_unreachable_nodes{instance="a"}', values: 0x4 1x4 2x9 1x20}
+    promql_expr_test:
+      - expr: &QuorumAtRisk count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerQuorumAtRisk", alertstate="firing"})
+        eval_time: 10m30s
+        exp_samples: []
+      - {expr: *QuorumAtRisk, eval_time: 11m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *QuorumAtRisk, eval_time: 20m, exp_samples: []}
+  - name: two healthy sites are not scraped
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_shard_serving{instance="a", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="a"}', values: 1x40}
+      - {series: 'sagaledger_shard_serving{instance="b", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="b"}', values: 1x40}
+      - {series: 'sagaledger_shard_serving{instance="c", shard="1"}', values: 1x40}
+      - {series: 'sagaledger_has_quorum{instance="c"}', values: 1x40}
+      - {series: 'sagaledger_unreachable_nodes{instance="a"}', values: 0x40}
+    promql_expr_test:
+      - {expr: *QuorumAtRisk, eval_time: 11m, exp_samples: []}

@@ -2,9 +2,12 @@ package io.sagaledger.relay;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What one node knows of the cluster's relays. Its relay replaces the immutable value, and its workers read it.
@@ -43,6 +46,11 @@ public record Routes(
 
     public boolean isOffline(EndpointId endpoint) {
         return !offlineEndpoints.isEmpty() && offlineEndpoints.contains(endpoint);
+    }
+
+    public boolean hasOfflineEndpoint(Settings.Participant participant) {
+        return Stream.of(ApprovalRole.values())
+                .anyMatch(role -> participant.approvesRole(role) && isOffline(new EndpointId(participant.id(), role)));
     }
 
     RelayClock getClock(int node) {

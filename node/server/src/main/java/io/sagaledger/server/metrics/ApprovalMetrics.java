@@ -2,11 +2,10 @@ package io.sagaledger.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Settings;
 import io.sagaledger.relay.DeliveryStatistics.Counters;
-import io.sagaledger.relay.EndpointId;
 import io.sagaledger.relay.LineKind;
-import io.sagaledger.relay.Routes;
 import io.sagaledger.server.approval.NodeRelay;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * The participants' availability, answer times and outcomes. A participant has eleven series at each node that relays its lines,
- * and two more in the whole cluster, so no label depends on a URL, a reason code or a bucket.
+ * and three more in the whole cluster, so no label depends on a URL, a reason code or a bucket.
  */
 public final class ApprovalMetrics {
     private static final String PARTICIPANT = "participant";
@@ -71,6 +70,11 @@ public final class ApprovalMetrics {
                 () -> collectClusterGauge(
                         ApprovalMetrics::approvesAnyRole, participant -> isAvailable(participant) ? 1 : 0));
         registry.addLabelledGauge(
+                "approval_offline",
+                "1 if no site has reached a participant for 5 s, and it is neither signed off nor suspended",
+                () -> collectClusterGauge(
+                        ApprovalMetrics::approvesAnyRole, participant -> isUnexpectedlyOffline(participant) ? 1 : 0));
+        registry.addLabelledGauge(
                 "approval_streams",
                 "Open message streams in the cluster",
                 () -> collectClusterGauge(
@@ -84,10 +88,13 @@ public final class ApprovalMetrics {
     }
 
     private boolean isAvailable(Settings.Participant participant) {
-        Routes routes = relay.getRoutes();
+        return participant.delivery().available() && !relay.getRoutes().hasOfflineEndpoint(participant);
+    }
+
+    private boolean isUnexpectedlyOffline(Settings.Participant participant) {
         return participant.delivery().available()
-                && Stream.of(ApprovalRole.values())
-                        .noneMatch(role -> routes.isOffline(new EndpointId(participant.id(), role)));
+                && participant.controls().status() != ParticipantStatus.SUSPENDED
+                && relay.getRoutes().hasOfflineEndpoint(participant);
     }
 
     /** Only the owner of the control shard reports the cluster's values, so that each has one series. */
