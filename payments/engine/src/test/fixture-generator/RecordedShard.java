@@ -250,7 +250,7 @@ final class RecordedShard extends RecordingHistory implements ApplyObserver {
                 recordResponse(ResponseCodec.decodeRow(row));
             }
             case Effect.NotifyWaiter notification -> recordResponse(notification.response().get());
-            case Effect.CallEndpoint _ -> {}
+            default -> {}
         }
     }
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -50,6 +51,13 @@ final class Browser implements AutoCloseable {
 
     void openPage(String url) {
         driver.get(url);
+    }
+
+    /** A window cannot be as narrow as a phone, so this emulates the viewport. */
+    void setViewportWidth(int widthPixels) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", widthPixels, "height", 844, "deviceScaleFactor", 1, "mobile", false));
     }
 
     WebElement findElement(String selector) {

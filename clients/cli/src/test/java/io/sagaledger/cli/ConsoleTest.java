@@ -3,6 +3,7 @@ package io.sagaledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.approval.Decision;
 import io.sagaledger.approval.PullingBank;
 import io.sagaledger.approval.Verdict;
@@ -18,6 +19,8 @@ import io.sagaledger.client.TransferGroup;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.server.console.IncidentFile;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -122,6 +126,98 @@ class ConsoleTest {
     }
 
     @Test
+    void countsAndExplainsThePaymentsToABankThatHasSignedOff() throws IOException {
+        client.putParticipant("console-away").join();
+        client.createAccount(new NewAccount(3080, "NZD", "console-away", 0, null))
+                .join();
+        client.setAvailability("console-away", false).join();
+        watchParticipant("console-away");
+
+        client.createTransfer(new NewTransfer("away-1", 3000, 3080, 1)).join();
+        Transfer transfer =
+                client.createTransfer(new NewTransfer("away-2", 3000, 3080, 1)).join();
+
+        browser.waitForText("#participants tbody", "^console-awaysigned offnone0––00020$");
+        submitSearch(transfer.id());
+        browser.waitForText("#result .explanation", "^The payee's bank was offline");
+    }
+
+    @Test
+    void showsAnEndpointThatAnswers503AsFailingAndCountsItsExpiredPaymentOnce() throws IOException {
+        var status = new AtomicInteger(503);
+        HttpServer endpoint = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        endpoint.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(status.get(), -1);
+            }
+        });
+        endpoint.start();
+        try {
+            String url = "http://127.0.0.1:" + endpoint.getAddress().getPort();
+            client.putEndpoints("console-failing", EndpointChanges.NONE.withCreditApprovalUrl(url))
+                    .join();
+            client.createAccount(new NewAccount(3081, "NZD", "console-failing", 0, null))
+                    .join();
+            watchParticipant("console-failing");
+
+            client.createTransfer(new NewTransfer("failing", 3000, 3081, 1).withTimeout(Duration.ofSeconds(2)))
+                    .join();
+            browser.waitForText("#participants tbody", "^console-failingfailingpush0––00100$");
+
+            status.set(200);
+            browser.waitForText("#participants tbody", "^console-failingavailablepush0––00100$");
+        } finally {
+            endpoint.stop(0);
+        }
+    }
+
+    /** Returns once the panel's first sample covers all nodes, so that it counts each later payment. */
+    private void watchParticipant(String name) throws IOException {
+        signIn();
+        browser.findElement("#participant-filter").sendKeys(name);
+        browser.waitForText("#participants", "the last ([4-9]|\\d\\d) s.*" + name);
+    }
+
+    @Test
+    void separatesTheCellsOfATableOnAPhone() throws IOException {
+        client.putParticipant("console-narrow", null).join();
+        client.putCap("console-narrow", "EUR", 963_753).join();
+        browser.setViewportWidth(390);
+        signIn();
+        browser.waitForText("#caps tbody", "console-narrow");
+        browser.waitForText("#participants tbody", "console-narrow");
+
+        var gapPixels = (Number) browser.executeScript("""
+                const measureText = (cell) => {
+                  const range = new Range();
+                  range.selectNodeContents(cell);
+                  return range.getBoundingClientRect();
+                };
+                return Math.min(...[...document.querySelectorAll("td + td, th + th")]
+                  .map((cell) => measureText(cell).left - measureText(cell.previousSibling).right));""");
+
+        assertThat(gapPixels.doubleValue()).isGreaterThanOrEqualTo(10);
+        assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+                .isEqualTo(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cap", "participant"})
+    void keepsTheErrorOfAPanelWhenItsFilterChanges(String subject) throws IOException {
+        signIn();
+        replaceResponses("/", "if (path.endsWith('/%ss')) throw new Error('injected failure')".formatted(subject));
+        browser.waitForText("#%ss".formatted(subject), "^injected failure$");
+
+        // One script, so that no refresh restores the error before it is read.
+        Object text = browser.executeScript("""
+                document.querySelector("#%1$s-filter").dispatchEvent(new Event("input"));
+                return document.querySelector("#%1$ss").textContent;""".formatted(subject));
+
+        assertThat(text).isEqualTo("injected failure");
+    }
+
+    @Test
     void showsThePositionsOfAClosedWindow() throws IOException {
         client.putParticipant("console-window").join();
         client.createAccount(new NewAccount(3095, "BND", "console-window", 1_000, null))
@@ -174,7 +270,7 @@ class ConsoleTest {
         submitSearch("3000 unused-key");
         browser.waitForText("#result", "not_found");
         submitSearch("order-1");
-        browser.waitForText("#result", "No transfer has this key");
+        browser.waitForText("#result", "No transfer has this key.*omits recalls");
         submitSearch(" 3000  " + key + " ");
         browser.waitForText("#result dl", Pattern.quote(key) + "Reference<i>rent</i>");
         browser.waitForText("#result", "<u>flat</u><s>4</s>");
@@ -385,6 +481,7 @@ class ConsoleTest {
         cluster.getFaults().partitionNodes(List.of("s5"));
         try {
             browser.waitForText("#health", "No quorum");
+            browser.waitForText("#participants", "^This node has no quorum[^0-9]*$");
             browser.waitForText("#plots", "\u2013 completed.*\u2013 p99.*\u2013 total");
             browser.waitForText(".site.s1", "Owned shards\u2013In flight\u2013");
             browser.waitForText("#node-links", "s1n1s2n1s3n1s4n1$");

@@ -31,4 +31,10 @@ public interface EndpointSender {
     /** Returns what the owner logs instead of sending a new call, because its endpoint is offline, or null. */
     @Nullable
     MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel);
+
+    /** Counts a call when it arises, whether or not it is ever delivered. */
+    default void recordNewCall(EndpointCall call) {}
+
+    /** Counts a request that the state machine has refused instead of calling {@code participantId}. */
+    default void recordSkippedCall(int participantId) {}
 }

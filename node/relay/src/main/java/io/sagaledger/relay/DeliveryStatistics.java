@@ -1,17 +1,33 @@
 package io.sagaledger.relay;
 
+import io.sagaledger.model.ApprovalRole;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** What one relay has delivered to each participant. The relay's thread writes it, and any thread may read it. */
+/**
+ * What one relay has delivered to each participant, which its thread writes, and the failed payments of the node's owners, which the
+ * workers write. Any thread may read it.
+ */
 public final class DeliveryStatistics {
     /** The inclusive upper bounds of the buckets of verdict times. One more bucket has no bound. */
     public static final List<Integer> VERDICT_BOUNDS_MILLIS = List.of(100, 250, 500, 1_000, 1_500, 2_000, 3_000, 5_000);
+
+    /** When the latest answered and failed posts to an endpoint ended, or {@link #NEVER}. */
+    public record PostTimes(long answerNanos, long failureNanos) {
+        public static final long NEVER = Long.MIN_VALUE;
+        public static final PostTimes NONE = new PostTimes(NEVER, NEVER);
+
+        public PostTimes mergeTimes(PostTimes other) {
+            return new PostTimes(Math.max(answerNanos, other.answerNanos), Math.max(failureNanos, other.failureNanos));
+        }
+    }
 
     /** The totals of one participant. */
     public static final class Counters {
@@ -25,8 +41,17 @@ public final class DeliveryStatistics {
                 new AtomicLongArray(FIRST_VERDICT_BUCKET + VERDICT_BOUNDS_MILLIS.size() + 1);
 
         private final LongAdder offlineDeclineCount = new LongAdder();
+        private final AtomicLongArray failedPaymentCounts = new AtomicLongArray(LineKind.values().length);
+        private final AtomicReferenceArray<PostTimes> postTimesByRole =
+                new AtomicReferenceArray<>(ApprovalRole.values().length);
 
-        void recordPost(boolean isAnswered) {
+        void recordPost(ApprovalRole role, boolean isAnswered, long nowNanos) {
+            PostTimes times = getPostTimes(role);
+            postTimesByRole.setRelease(
+                    role.ordinal(),
+                    isAnswered
+                            ? new PostTimes(nowNanos, times.failureNanos())
+                            : new PostTimes(times.answerNanos(), nowNanos));
             addValue(POSTS, 1);
             addValue(FAILED_POSTS, isAnswered ? 0 : 1);
         }
@@ -52,6 +77,15 @@ public final class DeliveryStatistics {
         /** Returns the payments that this node's owners have declined instead of asking the participant. */
         public long getOfflineDeclineCount() {
             return offlineDeclineCount.sum();
+        }
+
+        /** Returns the {@code cancel} notices of {@code kind} that have arisen at this node's owners, delivered or not. */
+        public long getFailedPaymentCount(LineKind kind) {
+            return failedPaymentCounts.get(kind.ordinal());
+        }
+
+        public PostTimes getPostTimes(ApprovalRole role) {
+            return Objects.requireNonNullElse(postTimesByRole.get(role.ordinal()), PostTimes.NONE);
         }
 
         public long getPostCount() {
@@ -97,6 +131,11 @@ public final class DeliveryStatistics {
     /** Thread-safe. */
     void recordOfflineDecline(int participantId) {
         getCounters(participantId).offlineDeclineCount.increment();
+    }
+
+    /** Thread-safe. */
+    void recordFailedPayment(int participantId, LineKind kind) {
+        getCounters(participantId).failedPaymentCounts.incrementAndGet(kind.ordinal());
     }
 
     public Map<Integer, Counters> getCountersByParticipant() {

@@ -200,7 +200,7 @@ final class PushDelivery {
             return;
         }
         DeliveryStatistics.Counters counters = statistics.getCounters(endpoint.id.participantId());
-        counters.recordPost(result.status() == Post.Status.ANSWERED);
+        counters.recordPost(endpoint.id.role(), result.status() == Post.Status.ANSWERED, nowNanos);
         for (RelayedBatch batch : post.batches) {
             switch (result.status()) {
                 case ANSWERED -> {

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.ApprovalSender;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.replica.EndpointBatch.Failure;
 import io.sagaledger.replica.machine.EndpointCall;
@@ -80,9 +81,22 @@ public final class RelayClient implements ApprovalSender {
     public @Nullable MachineRequest findOfflineAnswer(EndpointCall call, long epoch, int featureLevel) {
         MachineRequest answer = ApprovalSender.super.findOfflineAnswer(call, epoch, featureLevel);
         if (answer != null) {
-            statistics.recordOfflineDecline(call.participantId());
+            recordSkippedCall(call.participantId());
         }
         return answer;
+    }
+
+    @Override
+    public void recordNewCall(EndpointCall call) {
+        var task = (ApprovalTask) call;
+        if (task.type() == ApprovalTask.Type.CANCEL_NOTICE) {
+            statistics.recordFailedPayment(task.participantId(), LineKind.of(task));
+        }
+    }
+
+    @Override
+    public void recordSkippedCall(int participantId) {
+        statistics.recordOfflineDecline(participantId);
     }
 
     @Override

@@ -130,6 +130,7 @@ final class TestReplica {
                         new SentMessage(send.destinationShard(), send.message().toByteArray()));
             case Effect.CallEndpoint call ->
                 tasks.add((ApprovalTask) call.call().get());
+            case Effect.SkipEndpointCall _ -> {}
             case Effect.StateChange change -> {
                 changedStateBit = 1 << change.getStateCode();
                 notifyWaiters(change.getWaitKey(), decodeChange(change));

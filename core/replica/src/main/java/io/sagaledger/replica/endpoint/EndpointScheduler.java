@@ -47,6 +47,7 @@ public final class EndpointScheduler {
     }
 
     public void addNewCall(CallOwner owner, EndpointCall call) {
+        getSender().recordNewCall(call);
         MachineRequest answer = getSender().findOfflineAnswer(call, owner.getEpoch(), owner.getFeatureLevel());
         if (answer != null) {
             offlineAnswers.add(new OfflineAnswer(owner, answer));

@@ -533,6 +533,7 @@ final class ShardReplica implements ReplicaView {
                 }
             }
             case Effect.CallEndpoint(var call) -> ownership.addEndpointCall(call);
+            case Effect.SkipEndpointCall(int participantId) -> ownership.recordSkippedCall(participantId);
             case Effect.NotifyWaiter notification -> waiters.addNotification(notification);
         }
     }

@@ -11,6 +11,9 @@ public sealed interface Effect {
     /** A call that the shard's owner must make. {@code call} is valid until the consumer returns, and is lazy because other replicas ignore it. */
     record CallEndpoint(Supplier<? extends EndpointCall> call) implements Effect {}
 
+    /** A request to a participant that the machine has refused itself, because the participant is away. Only statistics depend on it. */
+    record SkipEndpointCall(int participantId) implements Effect {}
+
     /**
      * A change for the results that are {@link ApplyResult.Pending} on {@code waitKey}. {@code response} is valid until the consumer
      * returns, and is lazy because most replicas have no waiter.

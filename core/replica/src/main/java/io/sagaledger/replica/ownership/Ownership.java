@@ -114,6 +114,13 @@ public final class Ownership {
         }
     }
 
+    /** Every replica applies the same refusal, so only the owner counts it. */
+    public void recordSkippedCall(int participantId) {
+        if (calls != null) {
+            context.getEnvironment().getEndpointSender().recordSkippedCall(participantId);
+        }
+    }
+
     public void updateOwner() {
         GroupStatus status = ports.replica().getGroupStatus();
         long epoch = ports.state().get().getPosition().term();

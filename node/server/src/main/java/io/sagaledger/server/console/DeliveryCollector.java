@@ -9,7 +9,6 @@ import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Settings;
-import io.sagaledger.relay.EndpointId;
 import io.sagaledger.relay.LineKind;
 import io.sagaledger.relay.Routes;
 import io.sagaledger.server.approval.NodeRelay;
@@ -28,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Sums what all relays have delivered to each participant. Like {@link LatencyCollector}, it asks only while a console polls. Thread-safe. */
+/** Sums each participant's deliveries and failed payments over all nodes. Like {@link LatencyCollector}, it asks only while a console polls. Thread-safe. */
 public final class DeliveryCollector {
     /** Four polls of a console. */
     private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -90,10 +89,11 @@ public final class DeliveryCollector {
                         .setVerdictMillis((long) (1_000 * counters.getVerdictSeconds()))
                         .setOfflineCount(counters.getOfflineDeclineCount())
                         .setCreditedCount(counters.getLineCount(LineKind.CREDITED))
-                        .setDeclinedCount(counters.getLineCount(LineKind.DECLINED))
-                        .setExpiredCount(counters.getLineCount(LineKind.EXPIRED))
-                        .setCanceledCount(counters.getLineCount(LineKind.CANCELED))));
-        return reply.build();
+                        .setDeclinedCount(counters.getFailedPaymentCount(LineKind.DECLINED))
+                        .setExpiredCount(counters.getFailedPaymentCount(LineKind.EXPIRED))
+                        .setCanceledCount(counters.getFailedPaymentCount(LineKind.CANCELED))));
+        return reply.addAllPostAges(FailingEndpoints.listPostAges(relay.getStatistics(), System.nanoTime()))
+                .build();
     }
 
     /** Returns the participants as JSON, with the totals of the listed nodes, and requests the peers' totals for the next call. */
@@ -106,6 +106,7 @@ public final class DeliveryCollector {
         samplesByNode.values().removeIf(sample -> System.nanoTime() - sample.arrivalNanos() > MAX_AGE_NANOS);
 
         ObjectNode root = JsonNodeFactory.instance.objectNode();
+        root.put("has_quorum", clusterView.get().hasQuorum());
         ArrayNode nodes = root.putArray("nodes");
         Map<Integer, ObjectNode> totalsById = addParticipants(root.putArray("participants"));
         new TreeMap<>(samplesByNode).forEach((node, sample) -> {
@@ -118,6 +119,10 @@ public final class DeliveryCollector {
     /** Returns the empty totals of each participant. */
     private Map<Integer, ObjectNode> addParticipants(ArrayNode participants) {
         Routes routes = relay.getRoutes();
+        var failing = new FailingEndpoints(System.nanoTime());
+        samplesByNode
+                .values()
+                .forEach(sample -> failing.addPostAges(sample.reply().getPostAgesList(), sample.arrivalNanos()));
         Map<Integer, ObjectNode> totalsById = new HashMap<>();
         for (Settings.Participant participant :
                 relay.getSettings().participants().values()) {
@@ -126,7 +131,7 @@ public final class DeliveryCollector {
                     .put("name", participant.name())
                     .put("delivery", describeDelivery(participant))
                     .put("streams", routes.listStreams(participant.id()).size())
-                    .put("state", describeState(participant, routes))
+                    .put("state", describeState(participant, routes, failing))
                     .putObject("totals");
             totalsById.put(participant.id(), totals);
         }
@@ -149,17 +154,16 @@ public final class DeliveryCollector {
                 : "none";
     }
 
-    private static String describeState(Settings.Participant participant, Routes routes) {
+    private static String describeState(Settings.Participant participant, Routes routes, FailingEndpoints failing) {
         if (participant.controls().status() == ParticipantStatus.SUSPENDED) {
             return "suspended";
         }
         if (!participant.delivery().available()) {
             return "signed off";
         }
-        return Stream.of(ApprovalRole.values())
-                        .filter(participant::approvesRole)
-                        .anyMatch(role -> routes.isOffline(new EndpointId(participant.id(), role)))
-                ? "unreachable"
-                : "available";
+        if (routes.hasOfflineEndpoint(participant)) {
+            return "unreachable";
+        }
+        return failing.hasFailingEndpoint(participant) ? "failing" : "available";
     }
 }

@@ -29,8 +29,9 @@
  *   owner_changes: {previous_owner: string, owner: string, shards: number[]}[]}} Incident
  * @typedef {{matches: {account: number, transfer_id: string}[], next_cursor: string | null}} KeyMatchPage
  * @typedef {{name: string, delivery: "push" | "pull" | "none", streams: number,
- *   state: "available" | "signed off" | "unreachable" | "suspended", totals: Record<string, number>}} Participant
- * @typedef {{nodes: string[], participants: Participant[]}} ParticipantList
+ *   state: "available" | "signed off" | "unreachable" | "failing" | "suspended",
+ *   totals: Record<string, number>}} Participant
+ * @typedef {{has_quorum: boolean, nodes: string[], participants: Participant[]}} ParticipantList
  * @typedef {{id: number, state: "open" | "closing" | "closed", opened_at: string, cutoff_at: string | null,
  *   closed_at: string | null, recovered: boolean, positions?: {participant: string | null, currency: string,
  *   sent: number, received: number, fees: number, net: number, sent_count: number,

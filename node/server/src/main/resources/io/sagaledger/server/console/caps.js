@@ -11,8 +11,8 @@ const HEADINGS = ["Name", "Cap", "Exposure", "Of which in flight", "Headroom"];
 
 /** @typedef {{participant: string, currency: string, amount: number, exposure: number, headroom: number, reserved: number}} Cap */
 
-/** @type {Cap[]} The lowest share of headroom first. */
-let caps = [];
+/** @type {Cap[] | null} The lowest share of headroom first. Null before the first response, and after an error. */
+let caps = null;
 
 export async function refreshCaps() {
   try {
@@ -23,12 +23,15 @@ export async function refreshCaps() {
       .sort((first, second) => computeHeadroomFraction(first) - computeHeadroomFraction(second));
     renderCaps();
   } catch (error) {
-    caps = [];
+    caps = null;
     getElement("caps").replaceChildren(createElement("p.error", formatError(error)));
   }
 }
 
 export function renderCaps() {
+  if (caps === null) {
+    return;
+  }
   const filter = getInput("cap-filter").value.trim().toLowerCase();
   const matches = caps.filter(({ participant }) => participant.toLowerCase().includes(filter));
   getElement("caps").replaceChildren(

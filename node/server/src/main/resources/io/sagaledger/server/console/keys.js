@@ -79,7 +79,10 @@ export function createKeySearch(...keys) {
 /** @param {number} count */
 function describeResult(count) {
   if (count === 0) {
-    return "No transfer has this key. Keys expire, by default after 24 hours; an older transfer is in its account's entries.";
+    return (
+      "No transfer has this key. The search omits recalls, which only their id finds. " +
+      "Keys expire, by default after 24 hours; an older transfer is in its account's entries."
+    );
   }
   return count === 1 ? "One transfer has this key." : `${formatInteger(count)} transfers have this key.`;
 }

@@ -8,6 +8,7 @@ import { formatError, formatInteger, UNKNOWN_VALUE } from "./format.js";
 const WINDOW_MILLIS = 60_000;
 const MAX_ROW_COUNT = 50;
 const OUTCOME_FIELDS = ["credited", "declined", "expired", "offline", "canceled"];
+const FAULT_STATES = ["unreachable", "failing"];
 const HEADINGS = [
   "Name",
   "State",
@@ -26,13 +27,16 @@ const HEADINGS = [
 
 /** @type {Sample[]} Oldest first. All sum the counters of the same processes. */
 let samples = [];
-/** @type {Participant[]} */
-let participants = [];
+/** @type {Participant[] | null} Null before the first response, and while the panel shows an error. */
+let participants = null;
 
 export async function refreshParticipants() {
   try {
     /** @type {ParticipantList} */
     const list = await fetchJson("/console/participants");
+    if (!list.has_quorum) {
+      throw new Error("This node has no quorum, so the participants' states are unknown.");
+    }
     const timeMillis = Date.now();
     const totalsByName = new Map(list.participants.map(({ name, totals }) => [name, totals]));
     const sample = { timeMillis, nodes: list.nodes.join(), totalsByName };
@@ -42,7 +46,7 @@ export async function refreshParticipants() {
     participants = list.participants;
     renderParticipants();
   } catch (error) {
-    participants = [];
+    participants = null;
     getElement("participants").replaceChildren(createElement("p.error", formatError(error)));
   }
 }
@@ -62,6 +66,9 @@ function continuesSample(sample, previous) {
 }
 
 export function renderParticipants() {
+  if (participants === null) {
+    return;
+  }
   const filter = getInput("participant-filter").value.trim().toLowerCase();
   const matches = participants
     .filter(({ name }) => name.toLowerCase().includes(filter))
@@ -89,7 +96,7 @@ function createRow(participant) {
 
   return [
     name,
-    createBadge(state === "available" ? "success" : state === "unreachable" ? "error" : "warning", state),
+    createBadge(state === "available" ? "success" : FAULT_STATES.includes(state) ? "error" : "warning", state),
     delivery === "pull" ? `pull, ${streams} ${streams === 1 ? "stream" : "streams"}` : delivery,
     formatInteger(computeIncrease(participant, "requests")),
     formatMeanTime(participant, "answer_ms", "requests"),

@@ -47,6 +47,20 @@ const REASON_DESCRIPTIONS = {
   issuance_limit_exceeded: "The deposit would have exceeded the limit of money issued in this currency.",
 };
 
+const OFFLINE_REASON_CODE = "AB08";
+const OFFLINE_DESCRIPTION =
+  "The payee's bank was offline, signed off or behind on its notices, unless it gave the code AB08 itself.";
+
+/**
+ * @param {string | null} reason
+ * @param {string | null | undefined} reasonCode
+ */
+function describeReason(reason, reasonCode) {
+  return reason === "payee_declined" && reasonCode === OFFLINE_REASON_CODE
+    ? OFFLINE_DESCRIPTION
+    : REASON_DESCRIPTIONS[reason ?? ""];
+}
+
 /** @param {Transfer} transfer */
 function describeState({ state, kind, group_id }) {
   if (state === "held" && kind === "recall") {
@@ -62,7 +76,7 @@ export function createTransferDetails(transfer) {
   const participants = [transfer.payer_participant, transfer.payee_participant];
   return [
     createSummary(transfer.kind, transfer),
-    createElement("p.explanation", [REASON_DESCRIPTIONS[reason ?? ""], stateDescription].join(" ").trim()),
+    createElement("p.explanation", [describeReason(reason, transfer.reason_code), stateDescription].join(" ").trim()),
     createDescriptionList({
       Accounts: createElement("span", createSearchLink(transfer.payer), " → ", createSearchLink(transfer.payee)),
       ...(participants.some((name) => name)
@@ -91,9 +105,10 @@ export function createTransferDetails(transfer) {
 /** @param {TransferGroup} group */
 export function createGroupDetails(group) {
   const failure = group.reason === null ? "" : `Leg ${group.failed_leg} failed.`;
+  const reasonCode = group.legs.find(({ leg }) => leg === group.failed_leg)?.reason_code;
   return [
     createSummary("transfer group", group),
-    createElement("p.explanation", [failure, REASON_DESCRIPTIONS[group.reason ?? ""]].join(" ").trim()),
+    createElement("p.explanation", [failure, describeReason(group.reason, reasonCode)].join(" ").trim()),
     createTable(
       ["Leg", "Transfer", "Payer", "Payee", "Amount", "State"],
       group.legs.map((leg) => [

@@ -13,6 +13,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.Effect;
 
 /** Asks the endpoint of the payer's or the payee's participant, if it has one. An endpoint that was asked is told of a compensation. */
 public final class ApproveStep implements EndpointAction, Compensation {
@@ -38,7 +39,7 @@ public final class ApproveStep implements EndpointAction, Compensation {
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
         if (role == ApprovalRole.PAYEE && isBlockedBySignOff(saga, context)) {
-            return declineAsOffline(saga);
+            return declineAsOffline(saga, context);
         }
         if (!hasEndpoint(saga, context)) {
             return StepResult.Progress.SKIPPED;
@@ -46,7 +47,7 @@ public final class ApproveStep implements EndpointAction, Compensation {
         // The backlog of the payer's endpoint is checked before the saga starts, when the payee's participant is still
         // unknown.
         if (role == ApprovalRole.PAYEE && !context.hasPayeeNoticeCapacity().test(saga)) {
-            return declineAsOffline(saga);
+            return declineAsOffline(saga, context);
         }
         saga.markApprovalRequested(role);
         return StepResult.Progress.WAITING;
@@ -63,7 +64,8 @@ public final class ApproveStep implements EndpointAction, Compensation {
         return new SubmitVerdict(id, ApprovalRole.PAYEE, false, epoch, OFFLINE_PAYEE_REASON_CODE);
     }
 
-    private static StepResult declineAsOffline(Saga saga) {
+    private static StepResult declineAsOffline(Saga saga, StepContext context) {
+        context.machine().emitEffect(new Effect.SkipEndpointCall(saga.getPayeeParticipantId()));
         saga.setDecisionReasonCode(OFFLINE_PAYEE_REASON_CODE);
         return new StepResult.Refused(Reason.PAYEE_DECLINED, false);
     }
