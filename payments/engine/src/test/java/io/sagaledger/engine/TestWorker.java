@@ -49,11 +49,7 @@ final class TestWorker implements WriteCall {
 
     /** Answers the oldest waiting request of {@code type} with 429. */
     TestWorker refuseRequest(Class<? extends Request> type) {
-        return refuseRequest(type, Problems.SHARD_OVERLOADED);
-    }
-
-    TestWorker refuseRequest(Class<? extends Request> type, Response.Problem problem) {
-        takeSubmission(type).callback().accept(problem);
+        takeSubmission(type).callback().accept(Problems.SHARD_OVERLOADED);
         return this;
     }
 
@@ -126,16 +122,6 @@ final class TestWorker implements WriteCall {
     @Override
     public void submitRequest(MachineRequest request, Consumer<MachineResponse> callback) {
         submissions.add(new Submission((Request) request, callback));
-    }
-
-    @Override
-    public void submitFollowUp(MachineRequest request, Consumer<MachineResponse> callback) {
-        submitRequest(request, callback);
-    }
-
-    @Override
-    public void scheduleRetry(Runnable retry) {
-        callbacks.add(retry);
     }
 
     @Override

@@ -25,7 +25,6 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.FindClaimHolder;
-import io.sagaledger.model.operation.transaction.ResolveClaim;
 import io.sagaledger.model.operation.transaction.TransactionLookup;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
@@ -215,31 +214,13 @@ class TransactionIdTest {
     }
 
     @Test
-    void repeatsTheRequestsOfAStartedTransferThatAnOverloadRefuses() {
-        TestWorker worker = startPaymentWithOverdueClaim();
-
-        worker.refuseRequest(ClaimTransaction.class)
-                .refuseRequest(ClaimTransaction.class)
-                .executeRequest(ClaimTransaction.class)
-                .refuseRequest(ResolveClaim.class);
-
-        assertThat(worker.awaitTransfer().state()).isEqualTo(TransferState.COMPLETED);
-    }
-
-    @Test
-    void reportsAnUnknownOutcomeIfTheClaimOfAStartedTransferHasNoQuorum() {
-        TestWorker worker = startPaymentWithOverdueClaim()
-                .refuseRequest(ClaimTransaction.class, new Response.Problem(ErrorCode.NO_QUORUM, "no quorum"));
-
-        assertProblem(worker.awaitResponse(), ErrorCode.OUTCOME_UNKNOWN);
-    }
-
-    private TestWorker startPaymentWithOverdueClaim() {
+    void reportsAnUnknownOutcomeIfTheClaimOfAStartedTransferIsRefused() {
         TestWorker worker = startPayment(createPayment(PAYER, ID)).refuseRequest(ClaimTransaction.class);
         worker.runUntilIdle();
         cluster.advanceTime(1_000);
         cluster.expireSagas();
-        return worker;
+
+        assertProblem(worker.refuseRequest(ClaimTransaction.class).awaitResponse(), ErrorCode.OUTCOME_UNKNOWN);
     }
 
     @Test

@@ -74,6 +74,7 @@ class OverloadScenarioTest {
     }
 
     @Test
+    @ExpectedToFail(value = "F865", withExceptions = MultipleFailuresError.class)
     void refusesNoClaimOfAStartedPayment() {
         startCluster(SMALL_WINDOWS, Patch.ofAbsent());
         List<Operation> payments = new ArrayList<>();

@@ -22,9 +22,6 @@ final class FairQueue {
     /** A flow is light while its oldest request has waited less. */
     private static final long LIGHT_WAIT_NANOS = 50_000_000;
 
-    /** Follow-ups that have waited this long take the turns of their participant's new work, which would cause more of them. */
-    private static final long FOLLOW_UP_WAIT_NANOS = 100_000_000;
-
     private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
     /**
@@ -62,7 +59,6 @@ final class FairQueue {
         /** For each request, its arrival time, its sink, its call id and its row. Bounded by the gateways' memory budgets. */
         final RecordQueue requests = new RecordQueue();
 
-        final int participantId;
         final RequestSource source;
         final long initialTotalCount;
         long admittedCount;
@@ -82,8 +78,7 @@ final class FairQueue {
         /** As of the time when it got its next turn. */
         boolean light;
 
-        Flow(int participantId, RequestSource source, long initialTotalCount) {
-            this.participantId = participantId;
+        Flow(RequestSource source, long initialTotalCount) {
             this.source = source;
             this.initialTotalCount = initialTotalCount;
         }
@@ -178,10 +173,10 @@ final class FairQueue {
     void addRequest(RequestRow request, int sink, long callId, long surgeLimit, long nowNanos) {
         FlowClass flowClass = request.getWorkClass() == WorkClass.DECISION ? decisions : otherRequests;
         RequestSource source = request.getSource();
-        long key = computeFlowKey(request.getParticipantId(), source);
+        long key = ((long) source.ordinal() << Integer.SIZE) + request.getParticipantId();
         Flow flow = flowClass.flowsByKey.get(key);
         if (flow == null) {
-            flow = new Flow(request.getParticipantId(), source, totalCount);
+            flow = new Flow(source, totalCount);
             flowClass.flowsByKey.put(key, flow);
         }
         if (weight <= standingLimit) {
@@ -206,10 +201,6 @@ final class FairQueue {
         flow.requests.addRecord(request);
         size++;
         addWeight(flow, request.getWeight());
-    }
-
-    private static long computeFlowKey(int participantId, RequestSource source) {
-        return ((long) source.ordinal() << Integer.SIZE) + participantId;
     }
 
     private boolean isOverflowing(Flow flow, int addedWeight, long surgeLimit, long nowNanos) {
@@ -239,14 +230,10 @@ final class FairQueue {
         FlowClass flowClass = isDecision ? decisions : otherRequests;
         Flow flow = flowClass.turns.remove();
         flowClass.lightFlowCount -= flow.light ? 1 : 0;
-        Flow served = contended && !isDecision ? selectServedFlow(flow, nowNanos) : flow;
-        served.requests.removeValue();
-        int sink = (int) served.requests.removeValue();
-        long callId = served.requests.removeValue();
-        removeRow(served);
-        if (served.requests.isEmpty() && !served.equals(flow) && decisions.turns.remove(served)) {
-            decisions.lightFlowCount -= served.light ? 1 : 0;
-        }
+        flow.requests.removeValue();
+        int sink = (int) flow.requests.removeValue();
+        long callId = flow.requests.removeValue();
+        removeRow(flow);
         boolean overloaded = nowNanos < flow.overloadedUntilNanos;
         long cost = (long) workingRow.getWeight() * (overloaded && flow.surged ? SURGE_COST_FACTOR : 1);
         if (contended) {
@@ -254,18 +241,12 @@ final class FairQueue {
         }
         flowClass.virtualTime = flow.startTag;
         flow.startTag += cost;
-        served.admittedCount++;
-        served.admittedNanos = nowNanos;
+        flow.admittedCount++;
+        flow.admittedNanos = nowNanos;
         if (!flow.requests.isEmpty()) {
             flowClass.scheduleTurn(flow, nowNanos);
         }
         handler.onAdmitted(workingRow, sink, callId, overloaded ? SenderLoad.OVERLOADED : SenderLoad.NORMAL);
-    }
-
-    /** Returns the flow that uses the turn of {@code newWork}. */
-    private Flow selectServedFlow(Flow newWork, long nowNanos) {
-        Flow followUps = decisions.flowsByKey.get(computeFlowKey(newWork.participantId, RequestSource.FOLLOW_UP));
-        return followUps != null && followUps.getWaitNanos(nowNanos) > FOLLOW_UP_WAIT_NANOS ? followUps : newWork;
     }
 
     private void removeRow(Flow flow) {

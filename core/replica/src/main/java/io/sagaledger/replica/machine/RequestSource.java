@@ -10,9 +10,6 @@ public enum RequestSource {
     /** A larger batch with a declared length. */
     FILE;
 
-    /** The source of the requests that admitted work needs, such as its claims. They can wait, and every release knows this value. */
-    public static final RequestSource FOLLOW_UP = SMALL_BATCH;
-
     /** Returns whether an overload only delays the request. */
     public boolean canWait() {
         return this == SMALL_BATCH || this == FILE;

@@ -14,12 +14,6 @@ public interface WriteCall {
 
     void submitRequest(MachineRequest request, Consumer<MachineResponse> callback);
 
-    /** Like {@link #submitRequest}, for a request that admitted work needs. An overload delays it instead of refusing it, within the queues' timeouts. */
-    void submitFollowUp(MachineRequest request, Consumer<MachineResponse> callback);
-
-    /** Runs {@code retry} at the worker's next tick. */
-    void scheduleRetry(Runnable retry);
-
     /** Routes the resolved {@code write} like any other. A row that satisfies {@code isFinal} ends the call, and {@code callback} gets any other response. */
     void submitWrite(MachineRequest write, Predicate<ResponseRow> isFinal, Consumer<MachineResponse> callback);
 

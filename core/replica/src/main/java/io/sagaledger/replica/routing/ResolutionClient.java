@@ -106,16 +106,6 @@ public final class ResolutionClient implements ClientSink {
         }
 
         @Override
-        public void submitFollowUp(MachineRequest request, Consumer<MachineResponse> callback) {
-            requests.submitRequest(principal, request, getShard(request), RequestSource.FOLLOW_UP, callback);
-        }
-
-        @Override
-        public void scheduleRetry(Runnable retry) {
-            router.scheduleRetry(retry);
-        }
-
-        @Override
         public void submitWrite(
                 MachineRequest write, Predicate<ResponseRow> isFinal, Consumer<MachineResponse> callback) {
             attempts.add(++lastAttemptId, new Attempt(this, isFinal, callback));

@@ -55,7 +55,7 @@ public final class Router {
     /** By {@link PeerLink#getIndex}. */
     private final List<@Nullable RemoteCalls> remoteCalls = new ArrayList<>();
 
-    private final ArrayDeque<Runnable> retries = new ArrayDeque<>();
+    private final ArrayDeque<RoutedCall> retries = new ArrayDeque<>();
     /** Until when calls wait for a lost quorum. It is {@link Long#MAX_VALUE} with a quorum, and has passed before the first one. */
     private long quorumDeadlineNanos = Long.MIN_VALUE;
 
@@ -239,11 +239,6 @@ public final class Router {
         getOpenCalls(link).sendRow(callId, receivedRow);
     }
 
-    /** Runs {@code retry} at the next tick. */
-    void scheduleRetry(Runnable retry) {
-        retries.add(retry);
-    }
-
     public void onTick() {
         checkQuorum();
         // A failover can add a link.
@@ -254,7 +249,7 @@ public final class Router {
             }
         }
         for (int remaining = retries.size(); remaining > 0; remaining--) {
-            retries.remove().run();
+            dispatchCall(retries.remove());
         }
     }
 
@@ -270,7 +265,7 @@ public final class Router {
     private void dispatchCall(RoutedCall routed) {
         if (!checkQuorum() && !routed.isLocalRead) {
             if (context.getNowNanos() < quorumDeadlineNanos) {
-                scheduleRetry(() -> dispatchCall(routed));
+                retries.add(routed);
             } else {
                 routed.accept(NO_QUORUM);
             }
@@ -289,7 +284,7 @@ public final class Router {
         }
         routed.triedSiteMask = 0;
         routed.startBackoff();
-        scheduleRetry(() -> dispatchCall(routed));
+        retries.add(routed);
         routed.startFailoverTimeout();
     }
 
@@ -370,7 +365,7 @@ public final class Router {
                 dispatchCall(this);
             } else if (isIdempotent) {
                 mayHaveApplied = isWrite;
-                scheduleRetry(() -> dispatchCall(this));
+                retries.add(this);
             } else {
                 finishCall(OUTCOME_UNKNOWN);
             }

@@ -5,7 +5,6 @@ import io.sagaledger.model.IsoData;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferResponseRow;
@@ -19,7 +18,6 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WriteCall;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +31,6 @@ final class ClaimResolution {
     /** Each further one follows another request's claim that never got a holder. */
     private static final int MAX_REPLACEMENT_COUNT = 8;
 
-    /** A last attempt can wait 30 s for admission, and the request must still have an answer within 56 s. */
-    private static final long MAX_RETRY_AGE_NANOS = TimeUnit.SECONDS.toNanos(20);
-
     private static final Response.Problem UNRESOLVED = new Response.Problem(
             ErrorCode.OUTCOME_UNKNOWN,
             "The transfer has started, but its transaction_id could not be checked. Retry it.");
@@ -45,7 +40,6 @@ final class ClaimResolution {
     private final WriteCall call;
     private final Predicate<TransferView> isFinal;
     private final Consumer<MachineResponse> callback;
-    private boolean hasStarted;
     private int replacementCount;
     private long contentHash = ClaimTransaction.NO_CONTENT;
 
@@ -94,7 +88,6 @@ final class ClaimResolution {
             if (response.equals(TransactionIds.CLAIM_CHECK_REQUIRED)) {
                 findParticipant();
             } else if (response instanceof Response.Transfer transfer && needsClaim(transfer)) {
-                hasStarted = true;
                 claimFor(transfer, ClaimTransaction.NO_VERSION);
             } else {
                 callback.accept(response);
@@ -118,7 +111,7 @@ final class ClaimResolution {
             checkClaim(call.getPrincipal().participantId());
             return;
         }
-        submitRequest(new GetAccountProfile(request.account(), true), response -> {
+        call.submitRequest(new GetAccountProfile(request.account(), true), response -> {
             if (response instanceof Response.AccountProfile profile) {
                 checkClaim(profile.participantId());
             } else {
@@ -175,7 +168,7 @@ final class ClaimResolution {
     }
 
     private void claimAfterExpiry(Response.Transfer transfer) {
-        submitRequest(
+        call.submitRequest(
                 new ResolveClaim(transfer.id(), ResolveClaim.Outcome.UNCHANGED, TransferState.TERMINAL_MASK),
                 response -> {
                     if (response instanceof Response.Transfer ended && needsClaim(ended)) {
@@ -214,7 +207,7 @@ final class ClaimResolution {
             answerWith(transfer, outcome);
             return;
         }
-        submitRequest(
+        call.submitRequest(
                 new ResolveClaim(
                         transfer.id(), outcome, request.getAnsweredStateMask() & ~TransferState.CLAIM_OVERDUE_BIT),
                 response -> answerWith(response.isProblem() ? UNRESOLVED : response, outcome));
@@ -247,7 +240,7 @@ final class ClaimResolution {
                 deadlineMillis,
                 contentHash,
                 iso == null ? 0 : iso.creationMillis());
-        submitRequest(claim, response -> {
+        call.submitRequest(claim, response -> {
             if (!response.equals(TransactionIds.CONTENT_HASH_REQUIRED)) {
                 claimCallback.accept(response);
             } else if (iso != null && iso.detailsHash() == IsoData.NO_DETAILS_HASH) {
@@ -261,23 +254,8 @@ final class ClaimResolution {
         });
     }
 
-    /** A started transfer holds money, so an overload may only delay the requests that it needs. */
-    private void submitRequest(Request step, Consumer<MachineResponse> stepCallback) {
-        if (!hasStarted) {
-            call.submitRequest(step, stepCallback);
-            return;
-        }
-        call.submitFollowUp(step, response -> {
-            if (Problems.isOverloaded((Response) response) && call.getAgeNanos() < MAX_RETRY_AGE_NANOS) {
-                call.scheduleRetry(() -> submitRequest(step, stepCallback));
-            } else {
-                stepCallback.accept(response);
-            }
-        });
-    }
-
     private void readHolder(Response.Claim claim, long minLogTimeMillis, Consumer<Response> holderCallback) {
-        submitRequest(
+        call.submitRequest(
                 new FindClaimHolder(claim, transactionId, minLogTimeMillis, true, false),
                 response -> holderCallback.accept((Response) response));
     }

@@ -13,7 +13,6 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.RequestRow;
-import io.sagaledger.replica.machine.RequestSource;
 import io.sagaledger.replica.machine.ResponseRow;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WriteCall;
@@ -58,13 +57,9 @@ enum PayeeLookup implements WriteLookup {
                 ? ClaimResolution.createFirstClaim(
                         write.getPrincipal(), (CreateTransfer) write.viewRequest(RequestFormat.INSTANCE))
                 : null;
-        if (claim == null || !mayOwnAccount(write.getPrincipal(), claim.account(), machine)) {
-            return null;
-        }
-        RequestRow companion =
-                RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
-        companion.setSource(RequestSource.FOLLOW_UP);
-        return companion;
+        return claim == null || !mayOwnAccount(write.getPrincipal(), claim.account(), machine)
+                ? null
+                : RequestRow.of(write.getPrincipal(), claim, claim.getShard(sharding), RequestFormat.INSTANCE);
     }
 
     /** A claim precedes the authorization of its transfer. Below level 6, its grant would cover the transfer of the account's real participant. */
