@@ -128,7 +128,7 @@ class LauncherIT {
         Path file = Files.writeString(directory.resolve("all.csv"), "earlier rows");
 
         assertThat(runShell(2, "./sagaledger export --url $URL --format csv --output /dev/stdout >>all.csv"))
-                .contains("--output=/dev/stdout");
+                .contains("output=/dev/stdout must name a regular file");
         assertThat(file).hasContent("earlier rows");
     }
 
