@@ -67,7 +67,7 @@ instead of being that one plus 2 or 1,024. By the code, the old form also took a
 
 | Run | Result |
 |---|---|
-| Simulator, 1,020 new seeds from 9100000, 9200000 and 9300000, at three stages of the work | 591 requests to force, 2,005 restarts with a plan and 695 empty returns, without a violation in that phase. Seed 9300402 failed before it, in the check of a notice's lease. |
+| Simulator, 1,020 new seeds from 9100000, 9200000 and 9300000, at three stages of the work | 591 requests to force, 2,005 restarts with a plan and 695 empty returns, without a violation in that phase. Seed 9300402 failed before it, in the check of a notice's lease, by a [bug of the relays](bugs/T15-two-failed-seeds.md). |
 | Processes with TLS: a paused and a killed node are omitted, the coordinator and the command are killed after the plan, the command is repeated, both nodes return, and a second recovery follows | Every node had the expected balances. The commands that finished a recovery took 16 and 20 s on a loaded host, of which 5 s are the silence. |
 | The same with a participant that reboots after the plan | The first command finished by itself. One earlier run failed in the second recovery, while an unrelated bug kept closing the peer connections. It showed that the command reported nothing blocked within 5 s of a node's start, so the command now waits. |
 | The heap after two restarts in one process | One `Node`, and no more threads than before. Descriptors went from 157 to 158. |

@@ -50,7 +50,7 @@ starved real processes were not repeated, so the [guarantees](../docs/guarantees
 
 After wrong clocks at two sites, `ForcedRecoveryPhase` now moves a clock of one of those sites. With only that change, seed 1176 passes on `224e44c6`.
 
-The checker is unchanged. No response of seed 7000327 showed the saga `crediting` before the freeze, and without that evidence the history equals that of a saga which survived the freeze.
+The checker is unchanged. No response of seed 7000327 showed the saga `crediting` before the freeze, and without that evidence the history equals that of a saga which survived the freeze. A [later trace](bugs/T15-two-failed-seeds.md) found such a response during the freeze.
 
 ## From `331a92cb` to `7c4bec05`
 

@@ -58,13 +58,13 @@ final class AccountRuleCheck implements Check {
 
     /**
      * A freeze does not end a crediting saga, which starts its credit approval if the payer is open again. Returns whether a response showed
-     * {@code transfer} crediting before {@code freeze}, and no later read showed it approving before the operator's reopening.
+     * {@code transfer} crediting before {@code freeze} was answered, and no later read showed it approving before the operator's reopening.
      */
     private static boolean isApprovingSinceReopening(History history, Transfer transfer, Call freeze) {
         long freezeMicros = findFirstAttemptMicros(history, freeze);
         long creditingMicros = findFirstViewMicros(history, transfer, "crediting", Long.MIN_VALUE);
         return transfer.needsPayeeApproval()
-                && creditingMicros < freezeMicros
+                && creditingMicros <= freeze.endMicros()
                 && AccountControlsCheck.mayHaveReopened(
                         history,
                         transfer.payer(),

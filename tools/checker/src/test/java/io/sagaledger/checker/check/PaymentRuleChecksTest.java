@@ -166,7 +166,12 @@ class PaymentRuleChecksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"crediting freeze reopen approving", "approving crediting freeze reopen approving"})
+    @ValueSource(
+            strings = {
+                "crediting freeze reopen approving",
+                "approving crediting freeze reopen approving",
+                "approving freeze crediting_during_freeze reopen approving"
+            })
     void permitsCreditApprovalThatStartsAfterTheReopening(String events) {
         addFreezeEvents(PAYEE, events);
 
@@ -181,6 +186,7 @@ class PaymentRuleChecksTest {
                 "crediting approving freeze reopen approving",
                 "crediting_after_verdict freeze reopen approving",
                 "crediting freeze approving",
+                "approving freeze crediting_during_freeze approving",
                 "crediting freeze approving reopen",
                 "crediting reopen freeze approving",
                 "crediting freeze participant_reopen approving",
@@ -204,6 +210,11 @@ class PaymentRuleChecksTest {
             switch (event) {
                 case "crediting", "approving" ->
                     addResponse(PAYER_READ, second, createTransfer("transfer", PAYER, payee, event, "hold", "check"));
+                case "crediting_during_freeze" ->
+                    addResponse(
+                            PAYER_READ,
+                            second - 1,
+                            createTransfer("transfer", PAYER, payee, "crediting", "hold", "check"));
                 case "crediting_after_verdict" ->
                     addResponse(
                             PAYER_READ,

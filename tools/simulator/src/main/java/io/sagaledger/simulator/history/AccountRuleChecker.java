@@ -134,12 +134,12 @@ final class AccountRuleChecker {
 
     /**
      * A freeze does not end a crediting saga, which the reply of the payee's shard redirects to {@code payee_approve} if the payer is open
-     * again. Returns whether a response showed {@code transfer} crediting before {@code lock}, and none showed its credit approval before
-     * the operator's reopening.
+     * again. Returns whether a response showed {@code transfer} crediting before {@code lock} was answered, and none showed its credit
+     * approval before the operator's reopening.
      */
     private boolean isApprovingSinceReopening(Response.Transfer transfer, Operation lock) {
         long creditingTime = observations.findFirstTime(transfer.id(), view -> view.state() == TransferState.CREDITING);
-        if (!transfer.creditApprovalRequested() || creditingTime > lock.getStartTime()) {
+        if (!transfer.creditApprovalRequested() || creditingTime > lock.getEffectDeadline()) {
             return false;
         }
         List<Operation> reopenings = changes.listChanges(

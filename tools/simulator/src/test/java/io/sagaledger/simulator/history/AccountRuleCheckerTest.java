@@ -50,6 +50,12 @@ class AccountRuleCheckerTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void permitsCreditApprovalOfASagaThatWasCreditingBeforeTheFreezeWasAnswered() {
+        assertThatCode(() -> checkHistory("payer_approving crediting_during_freeze reopen payee_approving"))
+                .doesNotThrowAnyException();
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -60,6 +66,8 @@ class AccountRuleCheckerTest {
                 "payee_approving freeze reopen payee_approving",
                 "crediting payee_approving freeze reopen payee_approving",
                 "crediting freeze payee_approving",
+                "payer_approving crediting_during_freeze payee_approving",
+                "payer_approving crediting_during_freeze reopen payer_approving",
                 "crediting freeze payee_approving reopen",
                 "crediting reopen freeze payee_approving",
                 "crediting freeze participant_reopen payee_approving",
@@ -77,6 +85,7 @@ class AccountRuleCheckerTest {
                 case "payer_approving" -> addRead(APPROVING, false);
                 case "payee_approving" -> addRead(APPROVING, true);
                 case "freeze" -> addUpdate(Principal.OPERATOR, AccountStatus.FROZEN);
+                case "crediting_during_freeze" -> addCreditingReadDuringFreeze();
                 case "reopen" -> addUpdate(Principal.OPERATOR, AccountStatus.OPEN);
                 case "participant_reopen" -> addUpdate(new Principal(1, 1), AccountStatus.OPEN);
                 default -> throw new IllegalArgumentException("unknown event=" + event);
@@ -86,6 +95,15 @@ class AccountRuleCheckerTest {
         var checker = new AccountRuleChecker(
                 new ChangeLog(operations), observations, new WriteIndex(operations, observations));
         operations.stream().filter(Operation::isConfirmedRead).forEach(checker::checkOperation);
+    }
+
+    private void addCreditingReadDuringFreeze() {
+        addUpdate(Principal.OPERATOR, AccountStatus.FROZEN);
+        Operation sequential = operations.getLast();
+        addRead(CREDITING, false);
+        var freeze = new Operation(Principal.OPERATOR, sequential.getRequest(), node, sequential.getStartTime());
+        freeze.recordResponse(sequential.getResponse(), operations.getLast().getEndTime() + 1);
+        operations.set(operations.size() - 2, freeze);
     }
 
     private void addRead(TransferState state, boolean creditApprovalRequested) {
@@ -124,7 +142,7 @@ class AccountRuleCheckerTest {
     }
 
     private void addOperation(Principal principal, Request request, Response response) {
-        long startTime = 2L * operations.size() + 1;
+        long startTime = 3L * operations.size() + 1;
         var operation = new Operation(principal, request, node, startTime);
         operation.recordResponse(response, startTime + 1);
         operations.add(operation);
