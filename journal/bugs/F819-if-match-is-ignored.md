@@ -28,13 +28,12 @@ The hash of a key included an account's version, so a command that was repeated 
 
 ## Cost
 
-- Such an update takes one more confirmed read, and can fail with 412 where it overwrote a concurrent one. An alias's read counts against the 100 lookups per second and node.
-- Until an upgrade is finalized, the client falls back to unconditional updates of aliases and settings. Meanwhile the repetition of an applied unfreeze or change of limits with the same key, in a new call, gets 422.
+- Such an update takes one more confirmed read, and can fail with 412 where it overwrote a concurrent one.
+- Until an upgrade is finalized, the client falls back to unconditional updates of aliases and settings.
 
 ## What remains
 
-An alias that is deleted and created again starts at version 1, as the API has promised since 0.5.0. A delayed move or deletion that expects the same version then applies.
-A delayed creation can undo a later deletion, and a delayed freeze can replace a later closure.
+A delayed creation can undo a later deletion, and a delayed freeze can replace a later closure. [The first version had four more gaps](F977-gaps-of-conditional-updates.md).
 
 ## Tests
 

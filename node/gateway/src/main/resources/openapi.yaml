@@ -828,6 +828,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/SettingsVersion'
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
@@ -865,6 +866,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
         - $ref: '#/components/parameters/UpdateKey'
+        - $ref: '#/components/parameters/SettingsVersion'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityUpdate'}}}
@@ -1294,7 +1296,7 @@ paths:
     get:
       operationId: getSettingsVersion
       tags: [operator]
-      summary: Read the version of the settings, for the If-Match of a cap or a participant (operator)
+      summary: Read the version of the settings, for the If-Match of a cap, a participant or its availability
       responses:
         '200':
           description: The version, which each change of any setting increases.
@@ -2036,7 +2038,7 @@ components:
         hash: {type: string, description: 32 hexadecimal digits that identify the alias within this cluster.}
         account: {type: integer, format: int64, nullable: true, description: Null once the alias is deleted.}
         participant: {type: string, nullable: true, description: Null unless a participant holds the account.}
-        version: {type: integer, description: '1 after the creation, one more after each move or update with If-Match, and 0 once it is deleted.'}
+        version: {type: integer, description: '1 after the first creation, one more after each move, update with If-Match, or creation after a recent deletion, and 0 once it is deleted.'}
     AliasPage:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A proxy holds an update that the Java client has given up, and forwards it after a later update of the same value. */
 @Timeout(180)
@@ -96,6 +99,54 @@ class AbandonedUpdateTest {
         assertThat(forwardLine(otherCurrency)).isEqualTo(200);
         assertThat(client.getCap(name, "NZD").join().amount()).isEqualTo(10);
         assertThat(client.putParticipant(name).join().status()).isEqualTo(Participant.Status.SUSPENDED);
+    }
+
+    @Test
+    void keepsAnAliasThatWasDeletedAndCreatedAgain() throws Exception {
+        List.of(882_300L, 882_301L, 882_302L).forEach(this::createAccount);
+        Alias.Name alias = Alias.Name.ofEmail("created-again@example.com");
+        client.createAlias(alias, 882_300).join();
+        String move = captureUpdate(proxied -> proxied.updateAlias(alias, 882_301));
+
+        client.deleteAlias(alias).join();
+        client.createAlias(alias, 882_302).join();
+
+        assertThat(forwardLine(move)).isEqualTo(412);
+    }
+
+    @Test
+    void keepsALaterApprovalQuotaAndSignOff() throws Exception {
+        String name = "abandoned-controls";
+        client.putParticipant(name).join();
+        List<String> lines = List.of(
+                captureUpdate(proxied -> proxied.putParticipant(name, null)),
+                captureUpdate(proxied -> proxied.setCreditApprovalUrl(name, null)),
+                captureUpdate(proxied -> proxied.putQuotas(name, new Participant.Quotas(null, 1_000L))),
+                captureUpdate(proxied -> proxied.setAvailability(name, true)));
+        String otherField = captureUpdate(proxied -> proxied.setAccountIdRanges(name, List.of()));
+
+        CompletableFuture.allOf(
+                        client.setApprovalUrl(name, "http://127.0.0.1:1/"),
+                        client.setCreditApprovalUrl(name, "http://127.0.0.1:1/"),
+                        client.putQuotas(name, new Participant.Quotas(null, 0L)),
+                        client.setAvailability(name, false))
+                .join();
+
+        assertThat(lines).allSatisfy(line -> assertThat(forwardLine(line)).isEqualTo(412));
+        assertThat(forwardLine(otherField)).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F977", withExceptions = MultipleFailuresError.class)
+    void keepsAClosureAfterAnAbandonedFreeze() throws Exception {
+        long id = createAccount(882_400);
+        String freeze = captureUpdate(proxied -> proxied.setAccountStatus(id, Account.Status.FROZEN));
+        client.setAccountStatus(id, Account.Status.CLOSED).join();
+
+        assertThat(forwardLine(freeze)).isIn(200, 412);
+
+        Account.Status status = client.getAccount(id).join().status();
+        assertAll(() -> assertThat(status).isEqualTo(Account.Status.CLOSED));
     }
 
     @Test

@@ -458,15 +458,14 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** Creates a participant or replaces its approval URL; null removes the URL, so that its debits need no approval. */
     public CompletableFuture<Participant> putParticipant(String name, @Nullable String approvalUrl) {
-        return submitUpdate(createParticipantLine(name).put("approval_url", approvalUrl), Participant.class);
+        return changeParticipant(createParticipantLine(name).put("approval_url", approvalUrl));
     }
 
     /** Creates a participant or replaces its approval URL and its quotas. */
     public CompletableFuture<Participant> putParticipant(
             String name, @Nullable String approvalUrl, Participant.Quotas quotas) {
-        return submitUpdate(
-                createParticipantLine(name).put("approval_url", approvalUrl).putPOJO("quotas", quotas),
-                Participant.class);
+        return changeParticipant(
+                createParticipantLine(name).put("approval_url", approvalUrl).putPOJO("quotas", quotas));
     }
 
     /** Replaces the approval URL of a participant that exists; null removes it. */
@@ -481,19 +480,20 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** Creates a participant or changes its endpoints, in one update. */
     public CompletableFuture<Participant> putEndpoints(String name, EndpointChanges changes) {
-        return submitUpdate(changes.addTo(createParticipantLine(name)), Participant.class);
+        return changeParticipant(changes.addTo(createParticipantLine(name)));
     }
 
     /** Changes the endpoints of a participant that exists, in one update. */
     public CompletableFuture<Participant> updateEndpoints(String name, EndpointChanges changes) {
-        return submitUpdate(changes.addTo(createLine("update_participant").put("name", name)), Participant.class);
+        return changeParticipant(changes.addTo(createLine("update_participant").put("name", name)));
     }
 
     /** Signs a participant off or on, with its own token or an admin's. While it is signed off, new payments to it end with {@code AB08}. */
     public CompletableFuture<Participant.Availability> setAvailability(String name, boolean available) {
-        return submitUpdate(
-                createLine("put_availability").put("name", name).put("available", available),
-                Participant.Availability.class);
+        ObjectNode line = createLine("put_availability").put("name", name).put("available", available);
+        return available
+                ? submitConditionally(getTargets().forSignOn(), line, Participant.Availability.class)
+                : submitUpdate(line, Participant.Availability.class);
     }
 
     /** Fails with status 409 if the alias exists. */
@@ -588,12 +588,10 @@ public final class SagaledgerClient implements AutoCloseable {
                 Settlement.Page.class);
     }
 
-    /** Ending a suspension fails with status 412 if the participant was changed during the call and is suspended. */
+    /** Ending a suspension fails with status 412 if the participant was suspended during the call. */
     public CompletableFuture<Participant> setParticipantStatus(String name, Participant.Status status) {
         ObjectNode line = createLine("update_participant").put("name", name).putPOJO("status", status);
-        return status == Participant.Status.ACTIVE
-                ? submitConditionally(getTargets().forActivation(name), line, Participant.class)
-                : submitUpdate(line, Participant.class);
+        return status == Participant.Status.ACTIVE ? changeParticipant(line) : submitUpdate(line, Participant.class);
     }
 
     /** Replaces the ids that the participant's new accounts must have, and that no other's may have. An empty list removes them. */
@@ -734,8 +732,12 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<Participant> updateParticipant(String name, String field, @Nullable Object value) {
-        return submitUpdate(
-                createLine("update_participant").put("name", name).putPOJO(field, value), Participant.class);
+        return changeParticipant(
+                createLine("update_participant").put("name", name).putPOJO(field, value));
+    }
+
+    private CompletableFuture<Participant> changeParticipant(ObjectNode line) {
+        return submitConditionally(getTargets().forParticipant(line), line, Participant.class);
     }
 
     private CompletableFuture<Account> updateAccount(

@@ -1,5 +1,7 @@
 package io.sagaledger.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -95,11 +97,23 @@ record UpdateTargets(SagaledgerClient client) {
                 client.getCap(participant, currency).thenApply(cap -> isWithin(amount, cap.amount())), true));
     }
 
-    ConditionalUpdate.Target<SettingsVersion> forActivation(String name) {
+    /** An update whose {@code line} has only the participant's present values undoes nothing. */
+    ConditionalUpdate.Target<SettingsVersion> forParticipant(ObjectNode line) {
         return forSetting(() -> client.listParticipants()
-                .thenApply(participants -> participants.stream()
-                        .anyMatch(participant ->
-                                participant.name().equals(name) && participant.status() == Participant.Status.ACTIVE)));
+                .thenApply(
+                        participants -> participants.stream().anyMatch(participant -> hasValues(participant, line))));
+    }
+
+    private static boolean hasValues(Participant.Summary participant, ObjectNode line) {
+        JsonNode present = ApiJson.MAPPER.valueToTree(participant);
+        ObjectNode expected =
+                ApiJson.MAPPER.convertValue(line.deepCopy().without(List.of("op", "key")), ObjectNode.class);
+        return expected.properties().stream().allMatch(field -> field.getValue().equals(present.get(field.getKey())));
+    }
+
+    /** Only a sign-off fails its condition. */
+    ConditionalUpdate.Target<SettingsVersion> forSignOn() {
+        return forSetting(() -> CompletableFuture.completedFuture(false));
     }
 
     private ConditionalUpdate.Target<SettingsVersion> forSetting(Supplier<CompletableFuture<Boolean>> mayRepeat) {

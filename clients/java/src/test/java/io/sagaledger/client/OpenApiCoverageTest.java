@@ -158,7 +158,10 @@ class OpenApiCoverageTest {
                 client -> client.setCreditApprovalUrl("bank", "url"),
                 client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L, 3L)));
-        addCalls("putAvailability", client -> client.setAvailability("bank", false));
+        addCalls(
+                "putAvailability",
+                client -> client.setAvailability("bank", false),
+                client -> client.setAvailability("bank", true));
         addCalls("createAlias", client -> client.createAlias(ALIAS, 1));
         addCalls("lookupAlias", client -> client.withLocalReads().lookupAlias(ALIAS));
         addCalls("updateAlias", client -> client.updateAlias(ALIAS, 1));

@@ -238,7 +238,7 @@ class AliasTest {
         executeWrite(receiver, deletion);
         executeWrite(receiver, new CreateAlias(ALIAS, OTHER_PAYEE, receiver.participantId()));
 
-        assertThat(executeWrite(receiver, deletion)).isEqualTo(new Response.Alias(ALIAS, OTHER_PAYEE, "receiver", 1));
+        assertThat(executeWrite(receiver, deletion)).isEqualTo(new Response.Alias(ALIAS, OTHER_PAYEE, "receiver", 2));
     }
 
     @Test

@@ -137,6 +137,20 @@ class OvertakenUpdateTest {
         assertThat(cluster.submitRequest(delayed)).isInstanceOf(Response.Account.class);
     }
 
+    /** A client reads the version again when it repeats an update. */
+    @Test
+    void answersARetryWithALaterVersionBelowLevel6() {
+        cluster.activateLevel(FeatureLevel.LEVEL_5);
+        for (long version : new long[] {1, 3}) {
+            var update = new UpdateAccount(PAYER, AccountStatus.OPEN, null, version);
+            long deadlineMillis = cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
+
+            assertThat(cluster.submitRequest(new FencedWrite(update, deadlineMillis, "key")))
+                    .isInstanceOf(Response.Account.class);
+            cluster.submitRequest(fenceWrite(FREEZE));
+        }
+    }
+
     private FencedWrite fenceWrite(Request.Fenceable write) {
         return new FencedWrite(write, cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS, null);
     }

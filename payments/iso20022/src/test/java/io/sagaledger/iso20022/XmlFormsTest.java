@@ -8,6 +8,7 @@ import static io.sagaledger.iso20022.TestMessages.readMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.ctc.wstx.util.InternCache;
 import io.sagaledger.iso20022.read.MessageReader;
 import io.sagaledger.iso20022.write.MessageWriter;
 import java.nio.charset.Charset;
@@ -192,6 +193,17 @@ class XmlFormsTest {
                 .isEqualTo(EXPECTED);
         assertThat(catchMessageFault(template.formatted("n".repeat(1_001)).replace("</E>", CREDIT_TRANSFER + "</E>")))
                 .hasMessageContaining("has 1001 characters; the limit is 1000");
+    }
+
+    /** Woodstox's cache is static, and would keep 1,024 namespaces of any length. */
+    @Test
+    void retainsNoNamespaceOfARefusedMessage() {
+        String namespace = "retained".repeat(500);
+
+        catchMessageFault("<E xmlns:a='" + namespace + "'/>");
+
+        // The cache would return the parser's copy if it had one.
+        assertThat(InternCache.getInstance().intern(namespace)).isSameAs(namespace);
     }
 
     /** Each prefixed name searches these declarations linearly. */

@@ -495,6 +495,8 @@ final class EndpointQueue {
     private void recordResponse(Post post, IntFunction<EndpointBatch.Outcome> outcomes) {
         if (post.kind == PostKind.BACKLOG) {
             backlog.endPost(true, context.getNowNanos());
+        } else if (post.kind == PostKind.PART) {
+            backlog.endBackoff();
         }
         backoffNanos = 0;
         splitsSinceSuccess = 0;

@@ -97,6 +97,12 @@ final class NoticeBacklog {
         }
     }
 
+    /** The endpoint has taken a part of a refused post, so it refuses single lines and is not failing. */
+    void endBackoff() {
+        backoffNanos = 0;
+        nextPageNanos = Long.MIN_VALUE;
+    }
+
     private void adaptPageSize(long responseNanos) {
         if (isEmpty()) {
             pageSize = INITIAL_PAGE_SIZE;

@@ -377,6 +377,18 @@ class EndpointQueueTest {
     }
 
     @Test
+    void pausesNoBacklogForRefusedNoticesWhileTheEndpointTakesTheOthers() {
+        for (int number = -10_000; number < 0; number++) {
+            scheduler.resumeNotice(owner, 1, 0, number);
+            if (number % 100 != 0) {
+                acceptedCalls.add(new Call(1, number));
+            }
+        }
+
+        assertThat(Set.copyOf(serveRefusingNegativeNumbers(10_000))).hasSameSizeAs(acceptedCalls);
+    }
+
+    @Test
     void postsToOneEndpointOfAParticipantWhileItsOtherDoesNotAnswer() {
         for (int number = 0; number < 200; number++) {
             scheduler.addNewCall(owner, new Call(1, number, 1, 100));
@@ -481,7 +493,7 @@ class EndpointQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20,1", "50,1", "10,10", "20,5"})
+    @CsvSource({"20,1", "50,1", "10,10", "20,5", "4,4"})
     void deliversValidCallsInTimeBesideRefusedOnesToAnEndpointThatLimitsItsRate(int postsPerSecond, int burstCount) {
         assertThat(listLateCalls(postsPerSecond, burstCount)).isEmpty();
     }
@@ -490,7 +502,7 @@ class EndpointQueueTest {
     @Test
     @ExpectedToFail(value = "F13", withExceptions = MultipleFailuresError.class)
     void deliversValidCallsInTimeBesideRefusedOnesToAnEndpointWithAVeryLowRate() {
-        List<Integer> lateCalls = listLateCalls(4, 4);
+        List<Integer> lateCalls = listLateCalls(3, 3);
 
         assertAll(() -> assertThat(lateCalls).isEmpty());
     }

@@ -19,6 +19,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferResponseRow;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.View;
@@ -136,8 +137,6 @@ public final class OperationExecutor {
         var start = new OperationStart(source, index, reservedBytes, clock.getNanos());
         if (operation.hasType(PutAvailability.class)) {
             source.getQueue().acquireSettingsChange();
-        } else if (operation.hasType(GetAlias.class)) {
-            source.getQueue().acquireAliasLookup();
         }
         source.getQueue()
                 .acquireOperation(start.startNanos(), source.getRequestSource().canWait());
@@ -147,6 +146,7 @@ public final class OperationExecutor {
             } else {
                 var execution = new Execution(start);
                 execution.changesAlias = operation.hasType(UpdateAlias.class) || operation.hasType(DeleteAlias.class);
+                execution.readsAlias = operation.hasType(GetAlias.class);
                 RouteCall call = operation.isFenced()
                         ? FencedCall.create(
                                 execution,
@@ -292,6 +292,7 @@ public final class OperationExecutor {
 
         private boolean reportsDuration;
         private boolean changesAlias;
+        private boolean readsAlias;
         private @Nullable Runnable restartAction;
         private boolean restarted;
 
@@ -422,7 +423,7 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
-            if (changesAlias && revealsExistence(view) && !queue.tryAcquireAliasLookup()) {
+            if (countsAsLookup(view) && !queue.tryAcquireAliasLookup()) {
                 finishOperation(ParticipantQueue.ALIAS_LOOKUPS_EXCEEDED);
                 return;
             }
@@ -439,6 +440,18 @@ public final class OperationExecutor {
             } else {
                 finishOperation(view);
             }
+        }
+
+        /** A participant learns nothing from its own aliases, and reads each before it moves it. */
+        private boolean countsAsLookup(View view) {
+            if (readsAlias && view instanceof View.AliasWithValue found) {
+                String holderName = found.alias().participant();
+                Settings.Participant holder = holderName == null
+                        ? null
+                        : gateway.settings().getNewest().participants().get(holderName);
+                return holder == null || holder.id() != principal.participantId();
+            }
+            return (readsAlias || changesAlias) && revealsExistence(view);
         }
 
         private void finishOperation(View view) {

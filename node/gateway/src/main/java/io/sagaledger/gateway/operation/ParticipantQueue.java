@@ -149,13 +149,7 @@ public final class ParticipantQueue {
         }
     }
 
-    /** Counts a lookup of an alias, or throws a 429, so that a participant cannot list the customers of the others by guessing. */
-    void acquireAliasLookup() {
-        if (!tryAcquireAliasLookup()) {
-            throw ApiException.of(ALIAS_LOOKUPS_EXCEEDED);
-        }
-    }
-
+    /** Counts a lookup of an alias, or returns false, so that a participant cannot list the customers of the others by guessing. */
     boolean tryAcquireAliasLookup() {
         return operator || aliasLookups.tryAcquire(node.getNanoTime());
     }

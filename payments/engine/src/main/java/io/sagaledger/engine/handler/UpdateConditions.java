@@ -7,6 +7,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.alias.UpdateAlias;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutAvailability;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.function.BiFunction;
@@ -50,11 +51,17 @@ record UpdateConditions(MachineState state, BiFunction<Caller, Request, ApplyRes
                         "the alias has version=%d, expected %d".formatted(alias.version(), expectedVersion));
     }
 
+    private boolean mayChange(Principal principal, Request.Fenceable write) {
+        return principal.isOperator()
+                || (write instanceof PutAvailability put
+                        && Authorizer.checkParticipant(state.settings.getSettings(), principal, put.name()) == null);
+    }
+
     private Response.@Nullable Problem checkSetting(
             Principal principal, Request.Fenceable write, long expectedVersion) {
         long changeVersion = state.recentUpdates.getSettingsVersion(write);
         long settingsVersion = state.settings.getSettings().version();
-        return !principal.isOperator() || (changeVersion <= expectedVersion && expectedVersion <= settingsVersion)
+        return !mayChange(principal, write) || (changeVersion <= expectedVersion && expectedVersion <= settingsVersion)
                 ? null
                 : new Response.Problem(
                         ErrorCode.PRECONDITION_FAILED,

@@ -15,10 +15,13 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the idempotency keys of fenced writes. Their scope is the account, the alias or the settings, and separate from that of transfers. */
 final class UpdateKeys {
+    private static final int MAX_EARLIER_VERSION_COUNT = 256;
+
     private final MachineState state;
 
     UpdateKeys(MachineState state) {
@@ -57,10 +60,15 @@ final class UpdateKeys {
                 state.settings.getSettings().version());
     }
 
-    /** A client reads the version again for a retry. Keys that were stored before level 6 include it. */
+    /** A client reads the version again for a retry. Keys that were stored before level 6 include the first one. */
     static boolean isRetryOf(UpdateKeyRecord original, Principal principal, FencedWrite fenced) {
         return original.requestHash() == hashRequest(principal, removeCondition(fenced.write()))
-                || original.requestHash() == hashRequest(principal, fenced.write());
+                || (fenced.write() instanceof UpdateAccount update
+                        && LongStream.iterate(update.expectedVersion(), version -> version >= 0, version -> version - 1)
+                                .limit(MAX_EARLIER_VERSION_COUNT)
+                                .mapToObj(version ->
+                                        new UpdateAccount(update.account(), update.status(), update.limits(), version))
+                                .anyMatch(earlier -> original.requestHash() == hashRequest(principal, earlier)));
     }
 
     private static Request.Fenceable removeCondition(Request.Fenceable write) {

@@ -2,6 +2,8 @@ package io.sagaledger.engine.table;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowField;
@@ -12,7 +14,10 @@ import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotIndex;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.AliasHash;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +38,9 @@ public final class AliasTable {
     /** A participant sees the hashes of its aliases, so it could select those that collide in an index with a known function. */
     private static final long TAG_SEED = ThreadLocalRandom.current().nextLong();
 
+    /** Bounds the heap that no quota counts to about 100 kB per shard. */
+    private static final int MAX_DELETED_COUNT = 1_024;
+
     private static final int DAY_COUNT = 1 << 11;
 
     private static final RowLayout LAYOUT = new RowLayout();
@@ -48,7 +56,7 @@ public final class AliasTable {
     private static final RowField PARTICIPANT_ID = LAYOUT.addField(Integer.SIZE);
     private static final RowField VERSION = LAYOUT.addField(Integer.SIZE);
 
-    /** One alias. Its {@code version} is 1 after its creation, and counts its moves. */
+    /** One alias. Its {@code version} counts its moves. It starts at 1, or above that of its recently deleted predecessor. */
     public record Entry(AliasHash hash, long account, int participantId, int version, int changeDay) {
         /** Returns whether the alias may have moved between the two times. It errs only towards true. */
         public boolean mayHaveMoved(long firstMillis, long nowMillis) {
@@ -62,6 +70,10 @@ public final class AliasTable {
     private final SlotTable rows = new SlotTable(LAYOUT.getColumnCount());
     private final SlotIndex index = new SlotIndex(INDEX_SEGMENT_COUNT, MAX_INDEX_LOAD_PERCENT);
     private final UsageCounter counts = new UsageCounter();
+
+    /** Oldest first. A new alias continues its predecessor's versions, so that an update which expects one of those fails. */
+    private final SequencedMap<AliasHash, Integer> versionsByDeletedAlias = new LinkedHashMap<>();
+
     private long staleCount;
 
     public AliasTable(MachineContext context) {
@@ -79,6 +91,7 @@ public final class AliasTable {
         if (slot == SlotTable.NO_SLOT) {
             slot = rows.allocateSlot();
             index.add(getTag(hash), slot);
+            VERSION.set(rows.get(slot), Objects.requireNonNullElse(versionsByDeletedAlias.remove(hash), 0));
         } else {
             counts.add((int) PARTICIPANT_ID.get(rows.peek(slot)), -1);
         }
@@ -99,6 +112,12 @@ public final class AliasTable {
         int slot = findSlot(hash);
         index.remove(getTag(hash), slot);
         counts.add((int) PARTICIPANT_ID.get(rows.peek(slot)), -1);
+        if (context.getRules().hasUpdateConditions()) {
+            versionsByDeletedAlias.put(hash, (int) VERSION.get(rows.peek(slot)));
+            if (versionsByDeletedAlias.size() > MAX_DELETED_COUNT) {
+                versionsByDeletedAlias.pollFirstEntry();
+            }
+        }
         rows.freeSlot(slot);
         context.getStateHash().add(hash.highBits(), 0);
     }
@@ -186,15 +205,28 @@ public final class AliasTable {
         if (!context.getRules().storesAliases()) {
             return _ -> {};
         }
-        return SnapshotPart.concatenateParts(
-                SnapshotPart.encodeItem(writer -> writer.writeVarLong(staleCount)), rows.takeSnapshot());
+        return SnapshotPart.concatenateParts(SnapshotPart.encodeItem(this::writeHeader), rows.takeSnapshot());
+    }
+
+    private void writeHeader(ByteWriter writer) {
+        writer.writeVarLong(staleCount);
+        if (context.getRules().hasUpdateConditions()) {
+            writer.writeList(versionsByDeletedAlias.entrySet(), (entry, output) -> {
+                entry.getKey().writeTo(output);
+                output.writeVarLong(entry.getValue());
+            });
+        }
     }
 
     public void restore(ChunkReader chunks) {
         if (!context.getRules().storesAliases()) {
             return;
         }
-        staleCount = chunks.beginItem().readVarLong();
+        ByteReader header = chunks.beginItem();
+        staleCount = header.readVarLong();
+        for (int count = context.getRules().hasUpdateConditions() ? header.readCount() : 0; count > 0; count--) {
+            versionsByDeletedAlias.put(AliasHash.readFrom(header), header.readVarInt());
+        }
         rows.restore(chunks);
         for (int slot = 1; slot < rows.getSlotLimit(); slot++) {
             Entry alias = readEntry(rows.peek(slot));

@@ -18,9 +18,11 @@ import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.replica.machine.Principal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,17 +73,33 @@ public final class RecentUpdates {
                 target, Math.max(deadlineMillis, deadlineMillisByTarget.getOrDefault(target, 0L)));
     }
 
-    /** Returns the version of the settings after the last update of the setting that {@code write} changes, or 0. */
+    /** Returns the version of the settings after the last update of any setting that {@code write} changes, or 0. */
     public long getSettingsVersion(Request.Fenceable write) {
-        String target = findTarget(write);
-        return target == null ? 0 : settingsVersionByTarget.getOrDefault(target, 0L);
+        return listSettings(write).stream()
+                .mapToLong(target -> settingsVersionByTarget.getOrDefault(target, 0L))
+                .max()
+                .orElse(0);
     }
 
+    /** A sign-on is not recorded, so that concurrent ones all succeed. Only another sign-on has a condition that it could fail. */
     public void recordSettingsVersion(Request.Fenceable write, long version) {
-        String target = write instanceof Request.SettingsWrite ? findTarget(write) : null;
-        if (target != null && context.getRules().hasUpdateConditions()) {
-            settingsVersionByTarget.put(target, version);
+        if (write instanceof Request.SettingsWrite
+                && context.getRules().hasUpdateConditions()
+                && !(write instanceof PutAvailability put && put.available())) {
+            listSettings(write).forEach(target -> settingsVersionByTarget.put(target, version));
         }
+    }
+
+    /** The fields of a participant are separate settings, so that concurrent updates of different ones all succeed. */
+    private static List<String> listSettings(Request.Fenceable write) {
+        return switch (write) {
+            case UpdateParticipant update -> listSettings(update.change());
+            case PutParticipant put ->
+                put.listChangedFields().stream()
+                        .map(field -> field.getName() + " " + put.name())
+                        .toList();
+            default -> Stream.ofNullable(findTarget(write)).toList();
+        };
     }
 
     /** The operator's updates have their own order, or a participant could keep a freeze out with a stream of updates. */

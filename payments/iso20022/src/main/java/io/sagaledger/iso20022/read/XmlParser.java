@@ -40,6 +40,8 @@ final class XmlParser {
         factory.setProperty(XMLInputFactory.IS_COALESCING, true);
         // Lazy parsing would report a syntax error as an unchecked exception of a getter.
         factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
+        // The library would keep them in a static cache, before their length is checked.
+        factory.setProperty(XMLInputFactory2.P_INTERN_NS_URIS, false);
         // Includes namespace declarations, which each prefixed name searches linearly.
         factory.setProperty(WstxInputProperties.P_MAX_ATTRIBUTES_PER_ELEMENT, MAX_ATTRIBUTE_COUNT);
         return factory;

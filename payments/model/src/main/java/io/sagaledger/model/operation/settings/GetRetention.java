@@ -32,13 +32,23 @@ public record GetRetention(boolean confirmed) implements Request {
             ShardKey.CONTROL,
             Idempotency.NATURAL,
             GetRetention::readFields,
-            List.of(new ApiRoute(
-                    "get_retention",
-                    "GET /v1/retention",
-                    FieldSet.of(Field.CONSISTENCY),
-                    FieldSet.EMPTY,
-                    ResultShape.STORED_OBJECT,
-                    GetRetention::executeRoute)));
+            List.of(
+                    new ApiRoute(
+                            "get_retention",
+                            "GET /v1/retention",
+                            FieldSet.of(Field.CONSISTENCY),
+                            FieldSet.EMPTY,
+                            ResultShape.STORED_OBJECT,
+                            GetRetention::executeRoute),
+                    new ApiRoute(
+                            "get_settings_version",
+                            "GET /v1/settings-version",
+                            FieldSet.EMPTY,
+                            FieldSet.EMPTY,
+                            ResultShape.STORED_OBJECT,
+                            // Every excerpt has the version, and that of the retention is the smallest.
+                            (_, call) -> call.submitSettingsRequest(
+                                    new GetRetention(true), excerpt -> new View.SettingsVersion(excerpt.version())))));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
         call.submitSettingsRequest(new GetRetention(FieldParsers.parseConfirmed(fields)), GetRetention::createView);

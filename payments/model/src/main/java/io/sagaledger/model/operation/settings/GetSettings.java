@@ -39,16 +39,7 @@ public record GetSettings(boolean confirmed, long knownVersion) implements Reque
             GetSettings::readFields,
             List.of(
                     createRoute("/v1/participants", View.Participants::new),
-                    createRoute("/v1/operators", settings -> new View.Operators(settings.operatorTokens())),
-                    new ApiRoute(
-                            "get_settings_version",
-                            "GET /v1/settings-version",
-                            FieldSet.EMPTY,
-                            FieldSet.EMPTY,
-                            ResultShape.STORED_OBJECT,
-                            // Every excerpt has the version, and that of the retention is the smallest.
-                            (_, call) -> call.submitSettingsRequest(
-                                    new GetRetention(true), excerpt -> new View.SettingsVersion(excerpt.version())))));
+                    createRoute("/v1/operators", settings -> new View.Operators(settings.operatorTokens()))));
 
     public GetSettings(boolean confirmed) {
         this(confirmed, Settings.EMPTY.version());

@@ -34,7 +34,7 @@ public record PutAvailability(String name, boolean available) implements Request
             List.of(new ApiRoute(
                     "put_availability",
                     "PUT /v1/participants/{name}/availability",
-                    FieldSet.of(Field.NAME, Field.KEY),
+                    FieldSet.of(Field.NAME, Field.KEY, Field.IF_MATCH),
                     FieldSet.of(Field.AVAILABLE),
                     ResultShape.STORED_OBJECT,
                     PutAvailability::executeRoute)));

@@ -89,13 +89,42 @@ public record PutParticipant(
         return new PutParticipant(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, controls, change);
     }
 
+    /** Returns the fields that this write sets or removes, in the order of their declaration. */
+    public List<Field> listChangedFields() {
+        return Map.of(
+                        Field.APPROVAL_URL,
+                        approvalUrl.present(),
+                        Field.CREDIT_APPROVAL_URL,
+                        creditApprovalUrl.present(),
+                        Field.QUOTAS,
+                        quotas.present(),
+                        Field.STATUS,
+                        controls.status() != null,
+                        Field.ACCOUNT_ID_RANGES,
+                        controls.idRanges() != null,
+                        Field.DELIVERY,
+                        delivery.pull() != null || delivery.iso20022() != null,
+                        Field.APPROVES_DEBITS,
+                        delivery.approvesDebits() != null,
+                        Field.APPROVES_CREDITS,
+                        delivery.approvesCredits() != null,
+                        Field.MAX_STREAMS,
+                        delivery.maxStreams() != null,
+                        Field.BIC,
+                        delivery.bic().present())
+                .entrySet()
+                .stream()
+                .filter(Map.Entry::getValue)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
     static ApiRoute createRoute(String operation, String method, Function<PutParticipant, Request> requestFactory) {
         return new ApiRoute(
                 operation,
                 method + " /v1/participants/{name}",
-                method.equals("PATCH")
-                        ? FieldSet.of(Field.NAME, Field.KEY, Field.IF_MATCH)
-                        : FieldSet.of(Field.NAME, Field.KEY),
+                FieldSet.of(Field.NAME, Field.KEY, Field.IF_MATCH),
                 FieldSet.of(
                         Field.APPROVAL_URL,
                         Field.CREDIT_APPROVAL_URL,
