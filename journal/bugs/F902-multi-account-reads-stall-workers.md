@@ -13,18 +13,19 @@ A registered query is captured at every cut that its coordinator may still selec
 ## Fix
 
 - `OutboxIndex` decodes the outboxes once per cut and groups their messages by payer. A query looks up only its own accounts, and tests the payee in a hash set.
-- A read weighs a quarter of its account count in the gateway's `FanOutQueue`, so eight of the largest run at once per bank and event loop.
+- A read weighs an eighth of its account count in the gateway's `FanOutQueue`, so 16 of the largest run at once per bank and event loop.
 
-Filtering only the selected capture was considered, but every other capture would then have to keep a copy of the outboxes. The two changes were not measured separately, nor was another weight.
+Filtering only the selected capture was considered, but every other capture would then have to keep a copy of the outboxes. The two changes were not measured separately.
 
 The tester's script, one run each on a busy host, with phases of 15 s that end with their last batch:
 
 | | Third bank's median, slowest | Its failures | Highest epoch | Reads beside the payments | Reads alone |
 |---|---|---|---|---|---|
 | Before | 1.78 s, 20.3 s | 3 of 140 | 8 | 2,325, and 475 got 503 | 10,400 |
-| After | 0.24 s, 0.38 s | 0 of 134 | 1 | 3,000 | 2,600 |
+| 8 at once | 0.24 s, 0.38 s | 0 of 134 | 1 | 3,000 | 2,600 |
+| **16 at once** | 0.21 s, 0.30 s | 0 of 144 | 1 | 5,000 | 5,000 |
 
-The cost is that a bank's large reads on an idle cluster have at most a quarter of their former rate.
+The cost is that a bank's large reads on an idle cluster have about half of their former rate.
 
 ## Test
 

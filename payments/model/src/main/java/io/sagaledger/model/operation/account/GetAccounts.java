@@ -45,7 +45,7 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
     private static final int MAX_ACCOUNT_COUNT = 1_000;
 
     /** A shard copies the accounts at every cut that the query may select, so fewer large reads than small ones may run at once. */
-    private static final int ACCOUNTS_PER_FAN_OUT_REQUEST = 4;
+    private static final int ACCOUNTS_PER_FAN_OUT_REQUEST = 8;
 
     /** An empty {@code ids} is refused, so that a client with an empty list of ids does not get other accounts. */
     private static void executeRoute(RequestFields fields, RouteCall call) {
