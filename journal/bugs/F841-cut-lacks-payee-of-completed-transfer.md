@@ -38,4 +38,4 @@ of the new cluster lists those transfers as before. This costs one more decoding
 ## Tests
 
 `CutOrderScenarioTest` withholds a cut from the payer's shard, and all six cases failed before. `PeerFormatTest.precedesTheMessagesOfEveryFrameWithTheCutClock` pins the frames, and
-`DetachedStateTest.findsTheTransfersWhosePayeesWereCreatedAfterTheCut` covers the report.
+`DetachedStateTest.findsTheTransfersWhosePayeesWereCreatedOrReopenedAfterTheCut` covers the report.

@@ -4,6 +4,8 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.message.Credit;
+import io.sagaledger.engine.reconciliation.CreditReceiver;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
@@ -23,8 +25,8 @@ public final class DetachedState {
         return state.settings.getSettings();
     }
 
-    public boolean containsAccount(long id) {
-        return state.ledger.findAccount(id) != null;
+    public boolean acceptsCredit(Credit credit) {
+        return CreditReceiver.acceptsCredit(state.ledger.findAccount(credit.getPayee()), credit);
     }
 
     /** Returns, on the control shard, whether an account shard has not confirmed the latest settings. */

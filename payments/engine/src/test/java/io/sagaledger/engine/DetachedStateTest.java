@@ -12,9 +12,13 @@ import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.CreditsInTransit;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.RestoredState;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.replica.FeatureLevelConfig;
@@ -28,6 +32,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DetachedStateTest {
     private static final SagaConfig CONFIG = new SagaConfig(0, TestCluster.SHARDING, 0);
@@ -91,16 +97,24 @@ class DetachedStateTest {
         assertThat(replica.machine.getSettings()).isEqualTo(state.getMachine().getSettings());
     }
 
-    @Test
-    void findsTheTransfersWhosePayeesWereCreatedAfterTheCut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsTheTransfersWhosePayeesWereCreatedOrReopenedAfterTheCut(boolean reopens) {
         long newPayee = TestCluster.findAccountId(1, TestCluster.PAYEE + 1);
         cluster.setAttestsPayees(true);
         cluster.createAccount(TestCluster.PAYER, null, 100);
         cluster.createAccount(TestCluster.PAYEE, null, 0);
+        if (reopens) {
+            cluster.createAccount(newPayee, null, 0);
+            cluster.submitRequest(new UpdateAccount(newPayee, AccountStatus.CLOSED, null));
+        }
         var payeeState = new DetachedState(
                 new SagaConfig(1, TestCluster.SHARDING, 0),
                 encodeChunks(cluster.getOwner(1).machine.takeSnapshot())::remove);
-        cluster.createAccount(newPayee, null, 0);
+        cluster.submitRequest(
+                reopens
+                        ? new UpdateAccount(newPayee, AccountStatus.OPEN, null)
+                        : new CreateAccount(newPayee, "EUR", null, 0, Limits.NONE));
         cluster.submitRequest(TestCluster.createRequest("old", TestCluster.PAYEE, 1, false));
         var unpaid = (Response.Transfer) cluster.submitRequest(TestCluster.createRequest("new", newPayee, 1, false));
 

@@ -97,7 +97,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 restorer.getEpoch());
         if (!unpaidIds.isEmpty()) {
             System.err.printf(
-                    "warning: the cut is inconsistent. It lacks the payees of %d completed transfers, such as id=%s. "
+                    "warning: the cut is inconsistent. The payees of %d completed transfers, such as id=%s, are missing or closed in it. "
                             + "Restore another cut, or resolve them as 'audit --deep' lists them in the new cluster.%n",
                     unpaidIds.size(), unpaidIds.getFirst().toApiString());
         }

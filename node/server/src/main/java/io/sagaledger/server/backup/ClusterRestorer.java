@@ -137,7 +137,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, 1, MAX_THREAD_COUNT);
     }
 
-    /** Returns the completed transfers whose payees were created after the cut. The cut is inconsistent if there is one. */
+    /** Returns the completed transfers whose payees were created or reopened after the cut. The cut is inconsistent if there is one. */
     public List<TransferId> getTransfersWithoutPayee() {
         return transfersWithoutPayee;
     }

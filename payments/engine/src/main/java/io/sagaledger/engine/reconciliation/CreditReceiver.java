@@ -10,6 +10,7 @@ import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import org.jspecify.annotations.Nullable;
 
 /** Applies irrevocable credits on the payee's shard. Only a forced recovery can leave one without its attested account, and it is then a loss. */
 public record CreditReceiver(MachineState state, HistoryAppender history) {
@@ -17,15 +18,19 @@ public record CreditReceiver(MachineState state, HistoryAppender history) {
         TransferId id = credit.getId(sourceShard);
         state.watermarks.recordReceivedCredit(sourceShard, id.sequence(), credit.getSettlementMillis());
         Account payee = state.ledger.findAccount(credit.getPayee());
-        if (payee == null
-                || payee.getParticipantId() != credit.getPayeeParticipantId()
-                || payee.checkCredit(credit.getCurrencyNumber()) != null
-                || !payee.hasBalanceCapacity(credit.getAmount())) {
+        if (payee == null || !acceptsCredit(payee, credit)) {
             refuseCredit(sourceShard, credit);
             return;
         }
         payee.creditFunds(credit.getAmount());
         history.appendCredit(payee, credit.getAmount(), id, credit.getSettlementMillis());
+    }
+
+    public static boolean acceptsCredit(@Nullable Account payee, Credit credit) {
+        return payee != null
+                && payee.getParticipantId() == credit.getPayeeParticipantId()
+                && payee.checkCredit(credit.getCurrencyNumber()) == null
+                && payee.hasBalanceCapacity(credit.getAmount());
     }
 
     /** The payer's shard keeps the losses of its transfers. */

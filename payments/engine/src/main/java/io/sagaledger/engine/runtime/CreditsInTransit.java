@@ -10,6 +10,7 @@ import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.RuntimeState;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
 
 /** The irrevocable credits in the channels of a backup. In a consistent cut each has its payee, which release 0.5.0 did not guarantee. */
 public final class CreditsInTransit {
-    private record SentCredit(TransferId id, long channelSequence, long payee) {}
+    private record SentCredit(TransferId id, long channelSequence, byte[] payload) {}
 
     private final Sharding sharding;
     private final Map<Integer, List<SentCredit>> creditsByDestination = new HashMap<>();
@@ -35,15 +36,19 @@ public final class CreditsInTransit {
         for (int destination = 0; destination < sharding.shardCount(); destination++) {
             List<SentCredit> credits = creditsByDestination.computeIfAbsent(destination, _ -> new ArrayList<>());
             channels.forEachPayload(destination, (sequence, payload) -> {
-                if (MessageCodec.readMessage(payload) instanceof Credit credit) {
-                    credits.add(new SentCredit(credit.getId(shard), sequence, credit.getPayee()));
+                if (MessageCodec.readMessage(payload.duplicate()) instanceof Credit credit) {
+                    int start = payload.getPosition();
+                    credits.add(new SentCredit(
+                            credit.getId(shard),
+                            sequence,
+                            Arrays.copyOfRange(payload.getArray(), start, start + payload.getRemaining())));
                 }
             });
         }
         return this;
     }
 
-    /** Returns the completed transfers whose payees {@code shard} lacks. Every account shard must have been added. */
+    /** Returns the completed transfers whose payees are missing or closed on {@code shard}. Every account shard must have been added. */
     public List<TransferId> listTransfersWithoutPayee(int shard, Supplier<DetachedState> stateDecoder) {
         long[] appliedSequences = appliedSequencesByShard.getOrDefault(shard, new long[0]);
         List<SentCredit> unapplied = creditsByDestination.getOrDefault(shard, List.of()).stream()
@@ -55,7 +60,8 @@ public final class CreditsInTransit {
         }
         DetachedState state = stateDecoder.get();
         return unapplied.stream()
-                .filter(credit -> !state.containsAccount(credit.payee()))
+                .filter(credit ->
+                        !state.acceptsCredit((Credit) MessageCodec.readMessage(new ByteReader(credit.payload()))))
                 .map(SentCredit::id)
                 .toList();
     }
