@@ -5,6 +5,8 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.ResolvedAliases;
@@ -13,6 +15,8 @@ import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.cap.PutCap;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transaction.ClaimTransaction;
 import io.sagaledger.model.operation.transaction.MessageKey;
 import io.sagaledger.model.operation.transaction.ResolveClaim;
@@ -65,6 +69,25 @@ class AwaitedWriteTest {
                         new AcceptHold(dependentHold, 0),
                         wrapWrite(new AcceptHold(dependentHold, 0))))
                 .allMatch(this::needsFindings);
+    }
+
+    @Test
+    void admitsNoPaymentThatNeedsAllowanceOfACap() {
+        long ownPayee = TestCluster.findAccountId(0, 1_000);
+        String bank = cluster.getAccount(PAYER).participant();
+        cluster.createAccount(ownPayee, bank, 0);
+        cluster.changeSettings(new PutCap(bank, "EUR", 1_000_000L));
+        cluster.prepareRollback(0).run();
+        cluster.applyEntry(
+                0, replica -> replica.machine.getChannelReconciler().awaitPeer(AWAITED_SHARD, cluster.getEpoch()));
+        var leg = new GroupLeg(
+                0, PAYER, PAYEE, 1, "EUR", cluster.getAccount(PAYER).participantId());
+
+        assertThat(needsFindings(createRequest("key", PAYEE, 1, false))).isTrue();
+        assertThat(needsFindings(
+                        new CreateTransferGroup("key", List.of(leg), TestCluster.TIMEOUT_MILLIS, null, Metadata.EMPTY)))
+                .isTrue();
+        assertThat(needsFindings(createRequest("key", ownPayee, 1, false))).isFalse();
     }
 
     private static ExecuteMessage wrapWrite(AcceptHold accept) {

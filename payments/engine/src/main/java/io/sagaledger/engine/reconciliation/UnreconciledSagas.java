@@ -5,7 +5,9 @@ import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.NetDebitCap;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
@@ -45,11 +47,13 @@ record UnreconciledSagas(MachineState state, long generation) {
                 !state.awaitedPeers.isEmpty();
             case CreateTransfer transfer when !state.awaitedPeers.isEmpty() && involvesAnyShard(transfer) -> true;
             // It can retry a missing debit, and a lost refund is missing from the total of its original.
-            case Request.Payment payment -> isUnreconciled.test(getShard(payment.payee()));
+            case Request.Payment payment ->
+                isUnreconciled.test(getShard(payment.payee())) || awaitsAllowance(payment.account(), payment.payee());
             case RetryLeg retry -> isUnreconciled.test(getShard(retry.leg().payee()));
             case CreateTransferGroup group ->
                 OpenGroup.listShards(group.legs(), state.context.getSharding()).stream()
-                        .anyMatch(isUnreconciled);
+                                .anyMatch(isUnreconciled)
+                        || group.legs().stream().anyMatch(leg -> awaitsAllowance(leg.payer(), leg.payee()));
             case SubmitVerdict _, DeclineOfflinePayee _, AcceptHold _, RejectHold _, VoidHold _ ->
                 dependsOn(state.sagas.findById(((Request.ForTransfer) write).id()), isUnreconciled);
             case UpdateAccount update
@@ -60,6 +64,18 @@ record UnreconciledSagas(MachineState state, long generation) {
             case ReleaseHolds release -> hasDependentHold(release.participant(), isUnreconciled);
             default -> false;
         };
+    }
+
+    /** A shard uses no allowance of a cap while it awaits a peer, so such a payment would only hold its money and expire. */
+    private boolean awaitsAllowance(long payerId, long payeeId) {
+        Account payer = state.awaitedPeers.isEmpty() ? null : state.ledger.findAccount(payerId);
+        if (payer == null
+                || !state.caps.allowances.isCapped(
+                        NetDebitCap.toId(payer.getParticipantId(), payer.getCurrencyNumber()))) {
+            return false;
+        }
+        Account payee = state.ledger.findAccount(payeeId);
+        return payee == null || payee.getParticipantId() != payer.getParticipantId();
     }
 
     /** Its claim waits for all peers, and an earlier attempt can have resolved its alias to an account of any shard. */
