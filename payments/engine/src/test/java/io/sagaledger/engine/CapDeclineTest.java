@@ -6,6 +6,7 @@ import static io.sagaledger.engine.CapFixture.POOL_SHARD;
 import static io.sagaledger.engine.CapFixture.SECOND_SHARD;
 import static io.sagaledger.engine.CapFixture.SHOP_ACCOUNTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -21,6 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A cap declines only what exceeds the headroom after every receipt and release that preceded the debit. */
 class CapDeclineTest {
@@ -72,6 +75,24 @@ class CapDeclineTest {
 
         assertThat(cluster.getTransfer(startDebitAheadOfTheSecondShard(100)).state())
                 .isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F995", withExceptions = MultipleFailuresError.class)
+    void spendsACreditWhoseReplyHasNotReachedItsPayersShard() {
+        fixture.putCap(0L);
+        fixture.startSaga(fixture.createRequest(SHOP_ACCOUNTS[SECOND_SHARD], BANK_ACCOUNTS[FIRST_SHARD], 100, false));
+        cluster.deliverMessage(SECOND_SHARD, FIRST_SHARD);
+        cluster.assertBalances(BANK_ACCOUNTS[FIRST_SHARD], CapFixture.OPENING_BALANCE + 100, 0);
+
+        TransferId id = fixture.startSaga(fixture.attestPayee(fixture.createDebit(FIRST_SHARD, 100)));
+        for (int shard : List.of(FIRST_SHARD, SECOND_SHARD, FIRST_SHARD)) {
+            fixture.groups.deliverMessagesBetween(shard, POOL_SHARD);
+        }
+        cluster.deliverAllMessages();
+
+        TransferState state = cluster.getTransfer(id).state();
+        assertAll(() -> assertThat(state).isEqualTo(TransferState.COMPLETED));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.sagaledger.engine;
 import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.ExposureTable;
@@ -10,6 +11,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.cap.GetExposures;
@@ -29,6 +31,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Delivers the messages of crossing groups in random orders, with takeovers and timeouts, and takes every possible cut after each. */
 class GroupCutTest {
@@ -112,6 +116,24 @@ class GroupCutTest {
 
         assertThat(capturePositions(fixture.shop)).hasAtLeastOneElementOfType(Response.WithBranches.class);
         assertThat(capturePositions(other)).hasOnlyElementsOfType(Response.Positions.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F993", withExceptions = MultipleFailuresError.class)
+    void showsTheBalanceOfAnEntryWhileAGroupIsPartlyCredited() {
+        fixture.startGroup("key", PAYERS[0], PAYEES[0], 10, PAYERS[0], PAYEES[1], 20);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+        cluster.assertBalances(PAYEES[1], 0, 0);
+
+        long shownBalance = ((Response.Accounts) cluster.queryCut(new GetAccounts(new long[] {PAYEES[0], PAYEES[1]})))
+                .accounts()
+                .getLast()
+                .balance();
+        cluster.submitRequest(new Deposit(PAYEES[1], "deposit", 5));
+        cluster.deliverAllMessages();
+
+        cluster.assertBalances(PAYEES[1], 25, 0);
+        assertAll(() -> assertThat(shownBalance).isIn(0L, 5L, 25L));
     }
 
     private List<MachineResponse> capturePositions(Principal caller) {
