@@ -14,8 +14,7 @@ A saga whose payee's participant is unknown counts as paying another bank. Only 
 
 From level 6, a hold has the step whenever its payer's bank approves debits. Without a cap it is not listed, and with an attestation or a local payee it sends no message. Otherwise it costs one round trip.
 
-Giving the step to every saga was considered. It would add that round trip to all refunds and legs of banks without a cap, whose overcount ends with their timeout, within 25 s, and can cause a decline only just after a cap is set.
-That remains, as does the overcount of a hold that was opened at level 5.
+The first fix left out refunds and legs, which became [F992](F992-leg-within-one-bank-counts-in-exposure.md). The overcount of a hold that was opened at level 5 remains.
 
 ## Test
 

@@ -234,6 +234,22 @@ class NetDebitCapTest {
                 .isEqualTo(TransferState.APPROVING);
     }
 
+    @Test
+    void countsNoLegOrRefundWithinOneParticipantThatAwaitsItsApproval() {
+        Response.Transfer original =
+                cluster.runSaga(fixture.createRequest(BANK_ACCOUNTS[0], BANK_ACCOUNTS[1], 500, false));
+        cluster.createParticipant("bank", "http://bank.example/approve");
+
+        assertThat(cluster.runSaga(cluster.createRefund("refund", original, 500))
+                        .state())
+                .isEqualTo(TransferState.APPROVING);
+        fixture.groups.startGroup(
+                "group", BANK_ACCOUNTS[0], BANK_ACCOUNTS[2], 40, BANK_ACCOUNTS[1], SHOP_ACCOUNTS[2], 3);
+        cluster.deliverAllMessages();
+
+        assertThat(fixture.readExposure()).isEqualTo(3);
+    }
+
     private static long createBankAccount(CapFixture fixture) {
         long id = TestCluster.findAccountId(0, 1_000);
         fixture.cluster.createAccount(id, "bank", 0);

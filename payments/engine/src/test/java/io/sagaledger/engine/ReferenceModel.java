@@ -84,7 +84,7 @@ final class ReferenceModel {
             finishSaga(saga, refusal);
         } else if (needsApproval(saga.terms.account())) {
             saga.state = TransferState.APPROVING;
-            if (saga.terms.hold()) {
+            if (saga.terms.hold() || saga.original != null) {
                 queryPayeeParticipant(saga);
             }
         } else {

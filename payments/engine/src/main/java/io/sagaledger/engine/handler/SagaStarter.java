@@ -449,7 +449,7 @@ final class SagaStarter {
         saga.setPayee(payee);
         state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getRetainedDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
-        if (state.caps.allowances.isCapped(saga.getCapId()) || isHoldAwaitingApproval(saga)) {
+        if (state.caps.allowances.isCapped(saga.getCapId()) || awaitsApprovalWithoutPayee(saga)) {
             saga.setDefinition(SagaDefinitions.getCappedDefinition(saga.getDefinition()));
         }
         if (saga.getDefinition().isMetered()) {
@@ -458,9 +458,12 @@ final class SagaStarter {
         }
     }
 
-    /** That wait can take months. Without the step {@code reserve_cap}, a hold within one participant would count in its exposure meanwhile. */
-    private boolean isHoldAwaitingApproval(Saga saga) {
-        return saga.getDefinition().getKind() == TransferKind.HOLD
+    /** Without the step {@code reserve_cap}, a payment within one participant would count in its exposure until the verdict. A transfer has its attestation. */
+    private boolean awaitsApprovalWithoutPayee(Saga saga) {
+        SagaDefinition definition = saga.getDefinition();
+        return (definition.getKind() == TransferKind.HOLD
+                        || definition.getKind() == TransferKind.REFUND
+                        || definition.isLeg())
                 && state.context.getRules().findsHoldPayeeBeforeApproval()
                 && state.settings.hasApprovalEndpoint(ApprovalRole.PAYER, saga.getPayerParticipantId());
     }
