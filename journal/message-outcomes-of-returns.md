@@ -21,7 +21,7 @@ A pacs.004, camt.056 or camt.029 first looked up its payment, and only then had 
 
 ## Wrong guesses
 
-- The outcome on the payee's shard was first keyed by id and amount. It is stored later than the id's reservation, so for a moment a new message with that id would have got the old result. It now has the content's hash.
+- The outcome on the payee's shard was first keyed by id and amount. It is stored later than the id's reservation, so for a moment a new message with that id would have got the old result. It now has the hash of the content that reserved the id; each message's own hash caused [F987](bugs/F987-rejected-return-pays-with-another-reference.md).
 - That a stored binding is enough after a forced recovery. It can be lost with its payment while the return survives, and the copy then stored `AG09` for money that had moved. A pacs.004 that finds no payment now asks every shard for its outcome.
 
 ## Costs
@@ -36,8 +36,6 @@ A pacs.004, camt.056 or camt.029 first looked up its payment, and only then had 
 ## What remains
 
 - Level 5 stores no rejection, so a message that was rejected before the finalization can still pay.
-- A copy that is in flight at the end of its validity can pay after another one got `DT01`.
-- Two returns that level 5 paid with one `RtrId` from different accounts share an id at level 6, so a copy of the second gets `AM05`.
 - [F780](bugs/F780-repeated-return-after-forced-recovery.md).
 
 ## The model test

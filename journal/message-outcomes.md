@@ -27,7 +27,7 @@ None of these was built.
 
 ## Wrong guesses
 
-- **One key serves every rejection.** An existing test corrects a `CreDtTm` that was too far ahead, and expects the payment. That rejection's key now includes the time, and a claim checks both keys.
+- **One key serves every rejection.** An existing test corrects a `CreDtTm` that was too far ahead, and expects the payment. That rejection's key now includes the time, and a claim checks both keys. Since [F988](bugs/F988-unstored-rejection-changes-to-acsc.md) it binds the other copies too.
 - **`key_hours` covers a message's validity.** It does unless the message is early: one that is 13 hours ahead is valid until hour 25. Reading old history for every payment was too costly, and reading it only for late
   copies covers wrong time zones but no wrong dates. So each shard keeps such rejections in memory until their validity ends: 256 per bank and 2,048 in all, about 400 kB. Beyond that the answer is `PDNG`, with the cause in its text.
   A date years ahead keeps its entry for years.

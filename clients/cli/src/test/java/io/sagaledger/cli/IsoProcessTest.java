@@ -204,8 +204,9 @@ class IsoProcessTest {
         }
         String localTime =
                 Instant.now().atOffset(ZoneOffset.ofHours(14)).format(DateTimeFormatter.ISO_OFFSET_DATE_TIME);
-        assertThat(listTexts(
-                        north.sendMessage(message.replaceFirst("<CreDtTm>[^<]+", "<CreDtTm>" + localTime)), "TxSts"))
+        String corrected = message.replaceFirst("<CreDtTm>[^<]+", "<CreDtTm>" + localTime);
+        assertThat(listTexts(north.sendMessage(corrected), "TxSts")).containsExactly("ACSC", "RJCT");
+        assertThat(listTexts(north.sendMessage(corrected.replace(">T2<", ">T3<")), "TxSts"))
                 .containsExactly("ACSC", "PDNG");
     }
 

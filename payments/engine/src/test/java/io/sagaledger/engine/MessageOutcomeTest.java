@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.engine.table.EarlyRejections;
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.ApprovalRole;
@@ -22,6 +23,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransactionIdState;
 import io.sagaledger.model.TransactionIds;
 import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.alias.DeleteAlias;
@@ -98,19 +100,15 @@ class MessageOutcomeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void rejectsOnlyTheCopiesOfAnEarlyMessageThatHaveItsCreationTime(boolean isCorrected) {
+    void rejectsAllCopiesOfAnEarlyMessage(boolean isCorrected) {
         CreateTransfer early = createEarlyPayment(ISO);
         createOutcomes(early)
                 .rejectEarlyRequest(VIOLATION, response -> assertThat(response).isEqualTo(VIOLATION));
         advanceLogs(Duration.ofHours(2));
 
-        if (isCorrected) {
-            assertThat(pay(createPayment(PAYER, ISO.withCreationMillis(6_000))).state())
-                    .isEqualTo(TransferState.COMPLETED);
-        } else {
-            assertThat(List.of(send(early), send(early))).containsOnly(VIOLATION);
-        }
-        cluster.assertBalances(PAYEE, isCorrected ? AMOUNT : 0, 0);
+        CreateTransfer copy = isCorrected ? createPayment(PAYER, ISO.withCreationMillis(6_000)) : early;
+        assertThat(List.of(send(copy), send(copy))).containsOnly(VIOLATION);
+        cluster.assertBalances(PAYEE, 0, 0);
     }
 
     @Test
@@ -287,6 +285,60 @@ class MessageOutcomeTest {
         assertThat(cluster.getOwner(0).tasks)
                 .filteredOn(task -> task.isNotice() && task.role() == ApprovalRole.PAYER)
                 .hasSize(1);
+    }
+
+    @Test
+    void takesNoJsonTransferForACopyOfAMessage() {
+        Response.Transfer paid = pay(createPayment(PAYER, null));
+
+        assertProblem(send(createPayment(PAYER, ISO)), ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertThat(reject(createPayment(PAYER, ISO.withDetailsHash(9)))).isEqualTo(VIOLATION);
+        assertThat(send(createPayment(PAYER, null))).isEqualTo(paid);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000})
+    void notifiesOnlyOfTheOriginalIfThePayersAliasIsCreatedAgain(long newBalance) {
+        long newPayer = TestCluster.findAccountId(0, 300);
+        cluster.createAccount(newPayer, "sender", newBalance);
+        createAlias(PAYER);
+        CreateTransfer message = createAliasPayment(ISO.withPayerNotice());
+        Response.Transfer paid = pay(message);
+        changeAlias(sender, new DeleteAlias(ALIAS));
+        createAlias(newPayer);
+
+        assertThat(send(message)).isEqualTo(paid);
+
+        assertThat(listNoticeIds()).containsExactly(paid.id());
+    }
+
+    @Test
+    void sendsNoNoticeOfAPaymentThatExpiresWithoutItsClaim() {
+        start(createPayment(PAYER, ISO.withPayerNotice())).executeRequest(CreateTransfer.class);
+        cluster.assertBalances(PAYER, 1_000 - AMOUNT, AMOUNT);
+
+        advanceLogs(Duration.ofMinutes(1));
+
+        cluster.assertBalances(PAYER, 1_000, 0);
+        assertThat(listNoticeIds()).isEmpty();
+    }
+
+    @Test
+    void notifiesOfAPaymentThatLacksFunds() {
+        long emptyPayer = TestCluster.findAccountId(0, 300);
+        cluster.createAccount(emptyPayer, "sender", 0);
+
+        Response.Transfer declined = pay(createPayment(emptyPayer, ISO.withPayerNotice()));
+
+        assertThat(declined.reason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        assertThat(listNoticeIds()).containsExactly(declined.id());
+    }
+
+    private List<TransferId> listNoticeIds() {
+        return cluster.getOwner(0).tasks.stream()
+                .filter(ApprovalTask::isNotice)
+                .map(ApprovalTask::id)
+                .toList();
     }
 
     @Test

@@ -79,6 +79,10 @@ public record IsoData(
         return copyWith(returnKey, true, paymentDetails, detailsHash, creationMillis, creditorAgentId);
     }
 
+    public IsoData withoutPayerNotice() {
+        return copyWith(returnKey, false, paymentDetails, detailsHash, creationMillis, creditorAgentId);
+    }
+
     public IsoData withDetailsHash(long hash) {
         return copyWith(returnKey, notifiesPayer, paymentDetails, hash, creationMillis, creditorAgentId);
     }

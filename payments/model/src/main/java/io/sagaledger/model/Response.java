@@ -478,10 +478,23 @@ public sealed interface Response extends MachineResponse, View {
      * @param transferId the transfer that the message started or acts on, or null
      * @param value its meaning depends on the kind of the message
      * @param creationMillis the message's creation time, or 0
+     * @param execution that of a return or a recall, or null
      */
     record MessageOutcome(
-            @Nullable Problem rejection, @Nullable TransferId transferId, long value, long creationMillis)
+            @Nullable Problem rejection,
+            @Nullable TransferId transferId,
+            long value,
+            long creationMillis,
+            @Nullable Execution execution)
             implements Response {
+        /** Identifies the outcome on the executing shard. All messages with one id, target and amount share that of the first one. */
+        public record Execution(long hash, long creationMillis) {}
+
+        public MessageOutcome(
+                @Nullable Problem rejection, @Nullable TransferId transferId, long value, long creationMillis) {
+            this(rejection, transferId, value, creationMillis, null);
+        }
+
         public static MessageOutcome ofRejection(Problem rejection) {
             return new MessageOutcome(rejection, null, 0, 0);
         }
@@ -495,6 +508,10 @@ public sealed interface Response extends MachineResponse, View {
             writer.writeNullable(transferId, TransferId::writeTo);
             writer.writeSignedVarLong(value);
             writer.writeSignedVarLong(creationMillis);
+            writer.writeNullable(execution, (present, target) -> {
+                target.writeLong(present.hash());
+                target.writeSignedVarLong(present.creationMillis());
+            });
         }
 
         public static MessageOutcome readFields(ByteReader reader) {
@@ -502,7 +519,8 @@ public sealed interface Response extends MachineResponse, View {
                     reader.readNullable(ResponseCodec::readProblem),
                     reader.readNullable(TransferId::readFrom),
                     reader.readSignedVarLong(),
-                    reader.readSignedVarLong());
+                    reader.readSignedVarLong(),
+                    reader.readNullable(source -> new Execution(source.readLong(), source.readSignedVarLong())));
         }
     }
 

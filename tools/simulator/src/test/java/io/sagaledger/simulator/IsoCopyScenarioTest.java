@@ -5,6 +5,7 @@ import static io.sagaledger.simulator.IsoDocuments.formatReturn;
 import static io.sagaledger.simulator.IsoDocuments.formatTxId;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.iso20022.StatusReport;
 import io.sagaledger.model.TransferId;
@@ -17,9 +18,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** All copies of a pacs.004, a camt.056 or a camt.029 have one outcome. */
 class IsoCopyScenarioTest extends IsoTestBase {
@@ -51,9 +55,9 @@ class IsoCopyScenarioTest extends IsoTestBase {
                 .isEqualTo("ACSC");
     }
 
-    /** The gateway of the first copy pauses before its write number {@code writeIndex}, which is 2 for the accept and 3 for its rejection. */
+    /** The gateway of the first copy pauses before its write number {@code writeIndex}, which is 4 for the accept and 5 for its rejection. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void givesTwoCopiesOneOutcomeIfFundsArriveWhileOneIsPaused(int writeIndex) {
         for (boolean fundsPrecedeSecondCopy : List.of(false, true)) {
             openRecallWithoutFunds();
@@ -78,14 +82,14 @@ class IsoCopyScenarioTest extends IsoTestBase {
     void returnsOnceIfARewordedRepetitionAcceptsARecallWhileTheRefundIsPaused() {
         startCluster();
         String id = iso.sendPayment("T1", null, payer, payee, 500);
-        PausedCopy paused = startPausedCopy(iso.createMessage().writeReturn("R1", PAYMENT, 100), 2);
+        PausedCopy paused = startPausedCopy(iso.createMessage().writeReturn("R1", PAYMENT, 100), 4);
         openRecall("C1", PAYMENT);
         assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", formatId(id), 100)))
                 .isEqualTo("ACSC");
 
         paused.resumption().run();
 
-        assertThat(formatStatus(iso.awaitReports(paused.reports()).getFirst())).isEqualTo("PDNG ED06");
+        assertThat(formatStatus(iso.awaitReports(paused.reports()).getFirst())).isEqualTo("ACSC");
         assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", PAYMENT, 100)))
                 .isEqualTo("ACSC");
         assertReceivedAmounts(400, 0);
@@ -110,17 +114,18 @@ class IsoCopyScenarioTest extends IsoTestBase {
     private PausedCopy startPausedCopy(String document, int writeIndex) {
         List<Runnable> writes = new ArrayList<>();
         iso.submitter = (request, submission) -> {
-            if (request.getWorkClass().isWrite()) {
+            boolean isWrite = request.getWorkClass().isWrite();
+            if (isWrite) {
                 writes.add(submission);
             }
-            if (writes.size() <= writeIndex) {
+            if (!isWrite || writes.size() != writeIndex + 1) {
                 submission.run();
             }
         };
         StatusReport[] reports = iso.startMessage("s2n1", iso.south, document);
         iso.scenario.runUntil(() -> writes.size() > writeIndex, 10 * SECOND);
         iso.submitter = (_, submission) -> submission.run();
-        return new PausedCopy(reports, writes.getLast());
+        return new PausedCopy(reports, writes.get(writeIndex));
     }
 
     @Test
@@ -265,6 +270,113 @@ class IsoCopyScenarioTest extends IsoTestBase {
                 .isEqualTo(reports);
         assertState(opened.payment().clearingReference(), TransferState.HELD);
         assertReceivedAmounts(500 - 115, 500);
+    }
+
+    @Test
+    void keepsRejectingAReturnThatNamesItsPaymentDifferently() {
+        openRecallWithoutFunds();
+        assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", PAYMENT, 500)))
+                .isEqualTo("RJCT AM04");
+        iso.executeRequest(new Deposit(payee, "funds", 500));
+        iso.skipTime(Duration.ofHours(23));
+        String reworded = iso.createMessage().writeReturn("R1", PAYMENT + formatElement("OrgnlEndToEndId", "E2E"), 500);
+
+        assertThat(sendAsSouth(reworded)).isEqualTo("RJCT AM04");
+        iso.skipTime(Duration.ofHours(2));
+        assertThat(sendAsSouth(reworded))
+                .as("after the first outcome has expired")
+                .isEqualTo("RJCT AM04");
+        assertThat(iso.getBalanceChange(payer)).isEqualTo(-500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"R1", ""})
+    void recognizesTheReturnsOfLevel5ThatShareAnId(String returnId) {
+        completePayment(FeatureLevel.LEVEL_5);
+        iso.sendPayment("T2", null, otherPayer, otherPayee, 500);
+        iso.sendPayment("T3", null, otherPayer, payee, 500);
+        IsoDocuments writer = iso.createMessage();
+        List<String> documents = Stream.of("T1", "T2", "T3")
+                .map(txId -> writer.writeReturn(returnId.isEmpty() ? null : returnId, formatTxId(txId), 100))
+                .toList();
+        assertThat(documents.subList(0, 2)).map(this::sendAsSouth).containsOnly("ACSC");
+
+        iso.finalizeUpgrade();
+
+        assertThat(documents).map(this::sendAsSouth).containsExactly("ACSC", "ACSC", "RJCT AM05");
+        assertReceivedAmounts(900, 400);
+    }
+
+    @Test
+    void recognizesTheRecallsAndRejectionsOfLevel5ThatShareAnId() {
+        completePayment(FeatureLevel.LEVEL_5);
+        iso.sendPayment("T2", null, otherPayer, otherPayee, 500);
+        iso.sendPayment("T3", null, payer, payee, 500);
+        List<String> references = List.of(PAYMENT, formatTxId("T2"));
+        for (String reference : references) {
+            openRecall("C1", reference);
+            sendAsSouth(iso.createMessage().writeRecallRejection("S1", reference));
+        }
+        String openId = openRecall("C2", formatTxId("T2"));
+        openRecall("C2", PAYMENT);
+        sendAsSouth(iso.createMessage().writeRecallRejection("S2", PAYMENT));
+        openRecall("C3", formatTxId("T3"));
+        sendAsSouth(iso.createMessage().writeRecallRejection("S3", formatTxId("T3")));
+
+        iso.finalizeUpgrade();
+
+        assertThat(references)
+                .map(reference -> sendAsNorth(iso.createMessage().writeRecall("C1", reference)))
+                .containsOnly("RJCT MS03");
+        assertThat(references)
+                .map(reference -> sendAsSouth(iso.createMessage().writeRecallRejection("S1", reference)))
+                .containsOnly("ACCP");
+        sendAsNorth(iso.createMessage().writeRecall("C2", PAYMENT));
+        assertThat(openRecall("C2", formatTxId("T2"))).isEqualTo(openId);
+        assertThat(sendAsNorth(iso.createMessage().writeRecall("C1", formatTxId("T3"))))
+                .isEqualTo("RJCT AM05");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-13, 13})
+    void keepsRejectingAMessageWhoseCreationTimeIsCorrected(int offsetHours) {
+        completePayment(FeatureLevel.LATEST);
+        var outOfRange = new IsoDocuments(
+                "M", iso.getTime().plus(Duration.ofHours(offsetHours)).toString());
+
+        for (IsoDocuments writer : List.of(outOfRange, iso.createMessage(), outOfRange)) {
+            assertThat(List.of(
+                            sendAsNorth(writer.writePayment("T2", null, payer, payee, 7)),
+                            sendAsSouth(writer.writeReturn("R1", PAYMENT, 100))))
+                    .containsOnly("RJCT DT01");
+        }
+        assertReceivedAmounts(500, 0);
+    }
+
+    @Test
+    void storesNoRejectionOfAnExpiredReturnThatLevel5HasPaid() {
+        completePayment(FeatureLevel.LEVEL_5);
+        String document = iso.createMessage().writeReturn("R1", PAYMENT, 100);
+        StatusReport first = iso.sendMessage(iso.south, document);
+        iso.finalizeUpgrade();
+        iso.skipTime(Duration.ofHours(13));
+
+        assertThat(iso.sendMessage(iso.south, document)).isEqualTo(first);
+        assertThat(sendAsSouth(iso.createMessage().writeReturn("R1", PAYMENT, 100)))
+                .isEqualTo("ACSC");
+        assertReceivedAmounts(400, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F988", withExceptions = MultipleFailuresError.class)
+    void answersACopyWithAnInvalidElementWithItsPayment() {
+        completePayment(FeatureLevel.LATEST);
+        String copy = iso.createMessage().writePayment("T1", null, payer, payee, 500);
+        assertThat(sendAsNorth(copy)).isEqualTo("ACSC");
+
+        String status = sendAsNorth(copy.replace("<Dbtr/>", "<ChrgBr>XXXX</ChrgBr><Dbtr/>"));
+
+        assertAll(() -> assertThat(status).isEqualTo("ACSC"));
     }
 
     @Test

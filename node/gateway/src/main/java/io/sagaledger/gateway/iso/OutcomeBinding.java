@@ -4,16 +4,21 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.iso20022.Amount;
 import io.sagaledger.iso20022.IncomingMessage;
+import io.sagaledger.iso20022.MessageType;
 import io.sagaledger.iso20022.PaymentReference;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Response.MessageOutcome.Execution;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.transaction.GetMessageOutcome;
 import io.sagaledger.model.operation.transaction.MessageKey;
+import io.sagaledger.model.operation.transaction.StatusRecords;
 import io.sagaledger.model.operation.transaction.StoreMessageOutcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Binds one transaction of a pacs.004, a camt.056 or a camt.029 to its target, or to a rejection, once for all of its copies. Two outcomes are
  * stored: that of its id reserves the id for one target and amount, and that of its content is the decision. A rejection leaves the id unused.
+ * All messages that agree with the reservation share one execution, however they name their target.
  */
 final class OutcomeBinding {
     private static final long ID_HASH = 0;
+    private static final PackedKey EXECUTION_ID = PackedKey.of("executed");
 
     /**
      * The payment that a pacs.004 or a camt.056 acts on, or the recall of a camt.029.
@@ -54,22 +61,48 @@ final class OutcomeBinding {
         void findTarget(RouteCall call, Consumer<Target> callback);
     }
 
+    /** Passes to {@code callback} whether a copy has acted on {@code target} without a binding, as at level 5, or ends the binding's call with a problem. */
+    @FunctionalInterface
+    interface EffectProbe {
+        void findEffect(Target target, Consumer<Boolean> callback);
+    }
+
     private final RouteCall call;
     private final String id;
+    private final @Nullable String ownId;
+    private final @Nullable StatusRecords statusRecords;
+    private final EffectProbe probe;
     private final long creationMillis;
     private final long amountHash;
     private final MessageKey contentKey;
+    private Execution execution;
     private boolean storesOutcomes = true;
 
     /**
-     * {@code id} is the result of {@link #createId}.
+     * Binds the transaction at {@code index} of {@code message}.
      *
+     * @param ownId its {@code RtrId}, {@code CxlId} or {@code CxlStsId}, or null
      * @param amount that of a return, or null
      */
     OutcomeBinding(
-            RouteCall call, IncomingMessage message, String id, PaymentReference payment, @Nullable Amount amount) {
+            RouteCall call,
+            IncomingMessage message,
+            int index,
+            @Nullable String ownId,
+            @Nullable Amount amount,
+            EffectProbe probe) {
         this.call = call;
-        this.id = id;
+        this.ownId = ownId;
+        this.probe = probe;
+        id = createId(message, index, ownId);
+        // A pacs.028 cannot name a camt.029.
+        statusRecords = message.type() == MessageType.RECALL_RESOLUTION
+                ? null
+                : new StatusRecords(
+                        call.getPrincipal().participantId(),
+                        message.type().getName(),
+                        message.reference().id());
+        PaymentReference payment = message.transactions().get(index).payment();
         creationMillis =
                 message.creationTime() == null ? 0 : message.creationTime().toEpochMilli();
         var content = new ByteWriter();
@@ -84,10 +117,12 @@ final class OutcomeBinding {
         content.writeNullableString(payment.debtorAgentBic());
         writeAmount(payment.amount(), content);
         contentKey = createKey(id, hashContent(content));
+        content.writeString(id);
+        execution = new Execution(hashContent(content), creationMillis);
     }
 
-    /** Returns the identity, within its bank, of the transaction at {@code index}. {@code ownId} is its {@code RtrId}, {@code CxlId} or {@code CxlStsId}. */
-    static String createId(IncomingMessage message, int index, @Nullable String ownId) {
+    /** Returns the identity, within its bank, of the transaction at {@code index}. */
+    private static String createId(IncomingMessage message, int index, @Nullable String ownId) {
         String type = message.type().getName();
         return ownId != null
                 ? type + " " + ownId
@@ -116,17 +151,36 @@ final class OutcomeBinding {
         return id;
     }
 
-    long getCreationMillis() {
-        return creationMillis;
+    long getExecutionCreationMillis() {
+        return execution.creationMillis();
     }
 
     /** Returns the key of the outcome on the shard of the target's account. */
     MessageKey createExecutionKey() {
-        return createKey("executed " + id, contentKey.contentHash());
+        return createExecutionKey(contentKey.participantId(), execution);
+    }
+
+    private static MessageKey createExecutionKey(int participantId, Execution execution) {
+        return new MessageKey(participantId, EXECUTION_ID, execution.hash());
     }
 
     GetMessageOutcome createExecutionRead(int shard) {
-        return new GetMessageOutcome(createExecutionKey(), shard, creationMillis, true);
+        return createExecutionRead(contentKey.participantId(), execution, shard);
+    }
+
+    static GetMessageOutcome createExecutionRead(int participantId, Execution execution, int shard) {
+        return new GetMessageOutcome(
+                createExecutionKey(participantId, execution), shard, execution.creationMillis(), true);
+    }
+
+    /** Returns the name of a transaction with {@code ownId} in {@link StatusRecords}. */
+    static String createStatusName(String ownId) {
+        return "id " + ownId;
+    }
+
+    /** Returns the name of a message's first transaction for {@code paymentId} in {@link StatusRecords}. */
+    static String createStatusName(TransferId paymentId) {
+        return "payment " + paymentId.toApiString();
     }
 
     /** Returns false once {@link #bindTarget} has found the cluster at level 5, which stores no outcome. */
@@ -142,7 +196,8 @@ final class OutcomeBinding {
                 response -> {
                     if (Problems.isTransferNotFound(response)) {
                         finder.findTarget(
-                                new NestedCall(call, view -> rejectTransaction((Response.Problem) view, callback)),
+                                new NestedCall(
+                                        call, view -> rejectTransaction((Response.Problem) view, null, callback)),
                                 target -> reserveId(target, callback));
                     } else if (isLevelRefusal(response)) {
                         storesOutcomes = false;
@@ -154,28 +209,45 @@ final class OutcomeBinding {
     }
 
     private void reserveId(Target target, Consumer<Target> callback) {
-        var reservation = new Response.MessageOutcome(null, target.id(), amountHash, creationMillis);
+        var reservation = new Response.MessageOutcome(null, target.id(), amountHash, creationMillis, execution);
         storeOutcome(createKey(id, ID_HASH), reservation, response -> {
             if (!(response instanceof Response.MessageOutcome stored)) {
                 call.sendView(toTemporaryProblem(response));
             } else if (target.id().equals(stored.transferId()) && stored.value() == amountHash) {
-                storeDecision(
-                        new Response.MessageOutcome(null, target.id(), target.account(), creationMillis), callback);
+                storeTarget(target, Objects.requireNonNull(stored.execution()), callback);
+            } else {
+                rejectReusedId(target, callback);
+            }
+        });
+    }
+
+    /** At level 5 an id was unique only within its account or payment, so this transaction may have had its effect. */
+    private void rejectReusedId(Target target, Consumer<Target> callback) {
+        probe.findEffect(target, hasEffect -> {
+            if (hasEffect) {
+                storeTarget(target, execution, callback);
             } else {
                 rejectTransaction(
                         new Response.Problem(
                                 ErrorCode.IDEMPOTENCY_KEY_REUSED,
                                 "id=%s was used for another payment or amount".formatted(id)),
+                        target.id(),
                         callback);
             }
         });
     }
 
-    private void rejectTransaction(Response.Problem problem, Consumer<Target> callback) {
+    private void storeTarget(Target target, Execution targetExecution, Consumer<Target> callback) {
+        storeDecision(
+                new Response.MessageOutcome(null, target.id(), target.account(), creationMillis, targetExecution),
+                callback);
+    }
+
+    private void rejectTransaction(Response.Problem problem, @Nullable TransferId targetId, Consumer<Target> callback) {
         if (Problems.mayHaveMovedMoney(problem)) {
             call.sendView(problem);
         } else {
-            storeDecision(new Response.MessageOutcome(problem, null, 0, creationMillis), callback);
+            storeDecision(new Response.MessageOutcome(problem, targetId, 0, creationMillis), callback);
         }
     }
 
@@ -191,13 +263,43 @@ final class OutcomeBinding {
         if (!(response instanceof Response.MessageOutcome outcome)) {
             call.sendView(toTemporaryProblem(response));
         } else if (outcome.rejection() != null) {
-            call.sendView(outcome.rejection());
+            storeStatus(outcome, () -> call.sendView(outcome.rejection()));
         } else {
-            callback.accept(new Target(Objects.requireNonNull(outcome.transferId()), outcome.value()));
+            execution = Objects.requireNonNull(outcome.execution());
+            storeStatus(
+                    outcome,
+                    () -> callback.accept(new Target(Objects.requireNonNull(outcome.transferId()), outcome.value())));
         }
     }
 
-    private static boolean isLevelRefusal(Response response) {
+    /** Precedes the execution, so that a pacs.028 finds every transaction that has had an effect. */
+    private void storeStatus(Response.MessageOutcome decision, Runnable action) {
+        List<String> names = new ArrayList<>();
+        if (ownId != null) {
+            names.add(createStatusName(ownId));
+        }
+        if (decision.transferId() != null) {
+            names.add(createStatusName(decision.transferId()));
+        }
+        if (statusRecords == null || names.isEmpty()) {
+            action.run();
+            return;
+        }
+        List<Response> responses = new ArrayList<>();
+        for (String name : names) {
+            call.submitRequest(call.getPrincipal(), statusRecords.createWrite(name, decision), response -> {
+                responses.add(response);
+                if (responses.size() == names.size()) {
+                    responses.stream()
+                            .filter(Response::isProblem)
+                            .findFirst()
+                            .ifPresentOrElse(problem -> call.sendView(toTemporaryProblem(problem)), action);
+                }
+            });
+        }
+    }
+
+    static boolean isLevelRefusal(Response response) {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.CONFLICT;
     }
 

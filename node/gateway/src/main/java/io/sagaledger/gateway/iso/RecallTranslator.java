@@ -15,13 +15,16 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.TransferView;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.transfer.CreateRecall;
 import io.sagaledger.model.operation.transfer.FindRecall;
+import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -37,7 +40,12 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
 
     void requestRecall(RecallRequest request, int index, RouteCall call) {
         var binding = new OutcomeBinding(
-                call, message, OutcomeBinding.createId(message, index, request.recallId()), request.payment(), null);
+                call,
+                message,
+                index,
+                request.recallId(),
+                null,
+                (target, callback) -> findRecallKey(getKey(request), target, call, callback));
         binding.bindTarget(
                 (search, callback) -> findOriginal(request.payment(), search, callback),
                 target -> RecordingCall.executeUnlessRecorded(
@@ -45,6 +53,43 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
                         binding,
                         finder.getShard(target.account()),
                         () -> createRecall(request, target, binding, call)));
+    }
+
+    private String getKey(RecallRequest request) {
+        return Objects.requireNonNullElse(
+                request.recallId(), message.reference().id());
+    }
+
+    /** Passes to {@code callback} whether a recall of {@code target} has {@code key}, or ends {@code call} with a temporary problem. */
+    private void findRecallKey(String key, Target target, RouteCall call, Consumer<Boolean> callback) {
+        Consumer<Response> finish = response -> {
+            if (!(response instanceof Response.Problem problem)) {
+                callback.accept(true);
+            } else if (Problems.mayHaveMovedMoney(problem)) {
+                call.sendView(problem);
+            } else {
+                callback.accept(problem.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED);
+            }
+        };
+        call.submitRequest(
+                call.getPrincipal(),
+                new FindRecall(finder.getShard(target.account()), target.id(), Long.MAX_VALUE),
+                response -> {
+                    if (response instanceof Response.Transfer latest) {
+                        call.submitRequest(
+                                call.getPrincipal(),
+                                CreateRecall.createRetry(
+                                        latest,
+                                        target.id(),
+                                        IdempotencyKeys.spellKey(key),
+                                        CreateRecall.DEFAULT_TIMEOUT_MILLIS,
+                                        null,
+                                        TransferAttributes.NONE),
+                                finish);
+                    } else {
+                        finish.accept(response);
+                    }
+                });
     }
 
     private void findOriginal(PaymentReference payment, RouteCall search, Consumer<Target> callback) {
@@ -56,8 +101,7 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
     }
 
     private void createRecall(RecallRequest request, Target target, OutcomeBinding binding, RouteCall call) {
-        String key = Objects.requireNonNullElse(
-                request.recallId(), message.reference().id());
+        String key = getKey(request);
         Fields fields = fieldsFactory
                 .get()
                 .putString(Field.ID, target.id().toApiString())
@@ -84,8 +128,13 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
             findRecall(resolution.payment(), returnKey, call, call::sendView);
             return;
         }
-        String id = OutcomeBinding.createId(message, index, resolution.resolutionId());
-        new OutcomeBinding(call, message, id, resolution.payment(), null)
+        new OutcomeBinding(
+                        call,
+                        message,
+                        index,
+                        resolution.resolutionId(),
+                        null,
+                        (target, callback) -> findRejection(returnKey, target, call, callback))
                 .bindTarget(
                         (search, callback) -> findRecall(
                                 resolution.payment(),
@@ -96,6 +145,17 @@ record RecallTranslator(IncomingMessage message, PaymentFinder finder, Supplier<
                                 call.getPrincipal(),
                                 new RejectHold(target.id(), LedgerValues.toReasonCode(resolution.reason()), returnKey),
                                 response -> call.sendView(checkRejection(response))));
+    }
+
+    /** Passes to {@code callback} whether {@code returnKey} has rejected the recall {@code target}, or ends {@code call} with a temporary problem. */
+    private static void findRejection(String returnKey, Target target, RouteCall call, Consumer<Boolean> callback) {
+        call.submitRequest(call.getPrincipal(), new GetTransfer(target.id(), true), response -> {
+            if (response instanceof Response.Transfer recall) {
+                callback.accept(returnKey.equals(recall.attributes().getReturnKey()));
+            } else {
+                call.sendView(OutcomeBinding.toTemporaryProblem(response));
+            }
+        });
     }
 
     private static Response checkRejection(Response response) {

@@ -28,7 +28,11 @@ record RecordingCall(RouteCall parent, ExecuteMessage.Scope scope) implements Ro
                 ? new RecordingCall(
                         call,
                         new ExecuteMessage.Scope(
-                                binding.createExecutionKey(), binding.getCreationMillis(), account, key, recalledId))
+                                binding.createExecutionKey(),
+                                binding.getExecutionCreationMillis(),
+                                account,
+                                key,
+                                recalledId))
                 : call;
     }
 

@@ -13,6 +13,7 @@ import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RouteCall;
@@ -50,11 +51,7 @@ final class ReturnTranslator {
         this.call = call;
         paymentReturn = (PaymentReturn) message.transactions().get(index);
         binding = new OutcomeBinding(
-                call,
-                message,
-                OutcomeBinding.createId(message, index, paymentReturn.returnId()),
-                paymentReturn.payment(),
-                paymentReturn.amount());
+                call, message, index, paymentReturn.returnId(), paymentReturn.amount(), this::findEffect);
     }
 
     void returnPayment() {
@@ -82,11 +79,27 @@ final class ReturnTranslator {
     }
 
     private void findTarget(RouteCall search, Consumer<Target> callback) {
-        if (!validity.isCurrent()) {
-            // An expired message stays expired, so only an early one needs a stored rejection.
-            (validity.creationTime().isAfter(validity.now()) ? search : call).sendView(validity.createProblem());
+        if (validity.isCurrent()) {
+            searchTarget(search, callback);
             return;
         }
+        // The rejection is stored for all copies, so it must not hide one that has paid without a binding.
+        Consumer<View> reject = view -> search.sendView(
+                view instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem)
+                        ? problem
+                        : validity.createProblem());
+        searchTarget(
+                new NestedCall(search, reject),
+                target -> findEffect(target, hasEffect -> {
+                    if (hasEffect) {
+                        callback.accept(target);
+                    } else {
+                        search.sendView(validity.createProblem());
+                    }
+                }));
+    }
+
+    private void searchTarget(RouteCall search, Consumer<Target> callback) {
         finder.searchPayment(paymentReturn.payment(), search, match -> {
             TransferId missingId = finder.findMissingId(paymentReturn.payment(), match);
             if (missingId != null) {
@@ -181,38 +194,87 @@ final class ReturnTranslator {
         return keys.stream().map(key -> new Probe(target, key)).toList();
     }
 
-    /** Without {@code RtrId}, level 5 has a key per id of the payment. Release 0.5.0 may get a copy, so a new key waits for level 6. */
+    /** Release 0.5.0 may get a copy, so a new key waits for level 6. */
     private void selectKey(Target target) {
         if (!validity.isCurrent()) {
-            call.sendView(validity.createProblem());
+            answerWithoutExecution(target);
         } else if (paymentReturn.returnId() != null) {
             executeRefund(target, binding.getId());
         } else {
-            finder.searchPayment(paymentReturn.payment(), call, match -> {
-                if (match.result() instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem)) {
-                    call.sendView(problem);
-                    return;
-                }
-                // The retry that has repaired a payment has the key hash of its credit.
-                TransferId foundId = match.result() instanceof Response.Transfer found
-                                && found.id().keyHash() == target.id().keyHash()
-                        ? found.id()
-                        : target.id();
-                List<String> keys = listKeys(List.of(target.id(), foundId));
-                new ReturnLookup(call, finder.getShardCount())
+            findKeys(
+                    target,
+                    keys -> new ReturnLookup(call, finder.getShardCount())
+                            .findFirstReturn(
+                                    createProbes(target, keys),
+                                    (probe, _) -> executeRefund(target, probe.key()),
+                                    () -> executeRefund(
+                                            target, binding.storesOutcomes() ? keys.getFirst() : keys.getLast())));
+        }
+    }
+
+    /** The message is not current. Unless a copy has paid, the payee's shard stores the rejection, which keeps any copy from paying. */
+    private void answerWithoutExecution(Target target) {
+        findEarlierReturn(
+                target,
+                call::sendView,
+                () -> RecordingCall.create(
+                                call, binding, target.account(), IdempotencyKeys.spellKey(binding.getId()), null)
+                        .sendView(validity.createProblem()));
+    }
+
+    private void findEffect(Target target, Consumer<Boolean> callback) {
+        findEarlierReturn(target, _ -> callback.accept(true), () -> callback.accept(false));
+    }
+
+    /** Passes the refund or the accepted recall of a copy to {@code callback}, runs {@code missAction}, or ends the call with a problem. */
+    private void findEarlierReturn(Target target, Consumer<Response.Transfer> callback, Runnable missAction) {
+        findKeys(
+                target,
+                keys -> new ReturnLookup(call, finder.getShardCount())
                         .findFirstReturn(
                                 createProbes(target, keys),
-                                (probe, _) -> executeRefund(target, probe.key()),
-                                () -> executeRefund(
-                                        target, binding.storesOutcomes() ? keys.getFirst() : keys.getLast()));
-            });
+                                (probe, transfer) -> {
+                                    long amount = transfer.kind() == TransferKind.RECALL
+                                            ? transfer.capturedAmount()
+                                            : transfer.amount();
+                                    if (amount == paymentReturn.amount().minorUnits()
+                                            && !sharesLevel5Key(probe.key())) {
+                                        callback.accept(transfer);
+                                    } else {
+                                        missAction.run();
+                                    }
+                                },
+                                missAction));
+    }
+
+    /** Passes the result of {@link #listKeys} to {@code callback}. Without {@code RtrId}, level 5 has a key per id of the payment. */
+    private void findKeys(Target target, Consumer<List<String>> callback) {
+        if (paymentReturn.returnId() != null) {
+            callback.accept(List.of(binding.getId()));
+            return;
         }
+        finder.searchPayment(paymentReturn.payment(), call, match -> {
+            if (match.result() instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem)) {
+                call.sendView(problem);
+                return;
+            }
+            // The retry that has repaired a payment has the key hash of its credit.
+            TransferId foundId = match.result() instanceof Response.Transfer found
+                            && found.id().keyHash() == target.id().keyHash()
+                    ? found.id()
+                    : target.id();
+            callback.accept(listKeys(List.of(target.id(), foundId)));
+        });
+    }
+
+    private boolean sharesLevel5Key(String key) {
+        return !key.equals(binding.getId()) && repeatsEarlierTransaction();
     }
 
     private void executeRefund(Target target, String key) {
         RouteCall refundCall =
                 RecordingCall.create(call, binding, target.account(), IdempotencyKeys.spellKey(key), null);
-        if (!key.equals(binding.getId()) && repeatsEarlierTransaction()) {
+        if (sharesLevel5Key(key)) {
             refundCall.sendView(
                     new Response.Problem(
                             ErrorCode.IDEMPOTENCY_KEY_REUSED,

@@ -9,12 +9,16 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.IsoData;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.transaction.GetMessageOutcome;
+import io.sagaledger.model.operation.transaction.StatusRecords;
 import io.sagaledger.model.operation.transfer.FindRecall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Answers a pacs.028 with the transfer of the message that it names: a payment, a recall or a return. */
 record StatusRequestTranslator(PaymentFinder finder) {
@@ -23,18 +27,117 @@ record StatusRequestTranslator(PaymentFinder finder) {
             finder.findPaymentOrRecall(
                     payment,
                     call,
-                    found -> findRecall(payment, found, call),
-                    recall -> sendRecall(payment, recall, call));
+                    found -> findDecision(
+                            payment, MessageType.RECALL_REQUEST, found, call, () -> findRecall(payment, found, call)),
+                    recall -> findDecision(
+                            payment,
+                            MessageType.RECALL_REQUEST,
+                            Objects.requireNonNull(recall.refundOf()),
+                            recall,
+                            call,
+                            () -> sendRecall(payment, recall, call)));
         } else if (payment.hasMessageType(MessageType.PAYMENT_RETURN)) {
-            finder.findPayment(payment, call, found -> findReturn(payment, found, call));
+            finder.findPayment(
+                    payment,
+                    call,
+                    found -> findDecision(
+                            payment, MessageType.PAYMENT_RETURN, found, call, () -> findReturn(payment, found, call)));
         } else if (payment.hasMessageType(MessageType.RECALL_RESOLUTION)) {
             call.sendView(new Response.Problem(
                     ErrorCode.INVALID_REQUEST,
                     "a camt.029 has no status; ask for that of its camt.056",
                     "OrgnlMsgNmId"));
         } else {
-            finder.findPayment(payment, call, call::sendView);
+            finder.findPayment(payment, call, found -> sendPayment(payment, found, call));
         }
+    }
+
+    /** A message other than that of {@code holder} either had a copy of it, or a transaction that was rejected and has a record. */
+    private static void sendPayment(PaymentReference payment, Response.Transfer holder, RouteCall call) {
+        MessageReference message = payment.message();
+        IsoData iso = Objects.requireNonNullElse(holder.attributes().iso(), IsoData.EMPTY);
+        String transactionId = holder.getTransactionId();
+        int senderId = call.getPrincipal().participantId();
+        if (message == null
+                || transactionId == null
+                || message.id().equals(iso.messageId())
+                || holder.payerParticipantId() != senderId) {
+            call.sendView(holder);
+            return;
+        }
+        readOutcome(
+                new StatusRecords(senderId, StatusRecords.CREDIT_TRANSFER, message.id()).createRead(transactionId),
+                call,
+                outcome -> RecordingCall.sendOutcome(call, outcome),
+                () -> call.sendView(holder));
+    }
+
+    private void findDecision(
+            PaymentReference payment, MessageType type, Response.Transfer found, RouteCall call, Runnable missAction) {
+        if (found.refundOf() != null) {
+            missAction.run();
+        } else {
+            Target.findCreditedPayment(
+                    found, call, target -> findDecision(payment, type, target.id(), found, call, missAction));
+        }
+    }
+
+    /** Ends {@code call} with the stored outcome of the named transaction. Runs {@code missAction} if it has none, as at level 5. */
+    private void findDecision(
+            PaymentReference payment,
+            MessageType type,
+            TransferId paymentId,
+            Response.Transfer found,
+            RouteCall call,
+            Runnable missAction) {
+        int senderId = call.getPrincipal().participantId();
+        var records = new StatusRecords(
+                senderId,
+                type.getName(),
+                Objects.requireNonNull(payment.message()).id());
+        Consumer<Response.MessageOutcome> decisionCallback = decision -> {
+            if (decision.transferId() != null && !paymentId.equals(decision.transferId())) {
+                missAction.run();
+            } else if (decision.rejection() != null) {
+                call.sendView(decision.rejection());
+            } else {
+                readOutcome(
+                        OutcomeBinding.createExecutionRead(
+                                senderId,
+                                Objects.requireNonNull(decision.execution()),
+                                finder.getShard(decision.value())),
+                        call,
+                        outcome -> RecordingCall.sendOutcome(call, outcome),
+                        missAction);
+            }
+        };
+        Runnable readByPayment = () -> readOutcome(
+                records.createRead(OutcomeBinding.createStatusName(paymentId)), call, decisionCallback, missAction);
+        String ownId = payment.instructionId();
+        if (ownId == null) {
+            readByPayment.run();
+            return;
+        }
+        // OrgnlInstrId can also be that of the payment.
+        IsoData iso = Objects.requireNonNullElse(found.attributes().iso(), IsoData.EMPTY);
+        readOutcome(
+                records.createRead(OutcomeBinding.createStatusName(ownId)),
+                call,
+                decisionCallback,
+                ownId.equals(iso.instructionId()) ? readByPayment : missAction);
+    }
+
+    private static void readOutcome(
+            GetMessageOutcome read, RouteCall call, Consumer<Response.MessageOutcome> callback, Runnable missAction) {
+        call.submitRequest(call.getPrincipal(), read, response -> {
+            if (response instanceof Response.MessageOutcome outcome) {
+                callback.accept(outcome);
+            } else if (Problems.isTransferNotFound(response) || OutcomeBinding.isLevelRefusal(response)) {
+                missAction.run();
+            } else {
+                call.sendView(OutcomeBinding.toTemporaryProblem(response));
+            }
+        });
     }
 
     private void findRecall(PaymentReference payment, Response.Transfer found, RouteCall call) {
@@ -51,13 +154,15 @@ record StatusRequestTranslator(PaymentFinder finder) {
         });
     }
 
-    /** An {@code OrgnlInstrId} other than the payment's is a {@code CxlId}. */
+    /** An {@code OrgnlInstrId} other than the payment's is a {@code CxlId}. Without one, the message's id must be the recall's key or id. */
     private static void sendRecall(PaymentReference payment, Response.Transfer recall, RouteCall call) {
-        String recallId = payment.instructionId();
         IsoData iso = Objects.requireNonNullElse(recall.attributes().iso(), IsoData.EMPTY);
-        boolean isNamed = recallId == null
-                || recallId.equals(iso.instructionId())
-                || recallId.equals(recall.key())
+        String instructionId = payment.instructionId();
+        String recallId = instructionId == null || instructionId.equals(iso.instructionId())
+                ? Objects.requireNonNull(payment.message()).id()
+                : instructionId;
+        boolean isNamed = recallId.equals(recall.key())
+                || Objects.equals(instructionId, recall.key())
                 || recallId.equals(recall.id().toApiString());
         call.sendView(isNamed ? recall : describeMiss(payment, "CxlId"));
     }

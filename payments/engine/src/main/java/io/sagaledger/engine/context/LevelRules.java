@@ -382,6 +382,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
+    /** Returns whether the sender of a pacs.008 gets no notice of a saga that ends without its claim. */
+    public boolean omitsUnclaimedNotices() {
+        return isAtLeast(LEVEL_6);
+    }
+
     /** Returns whether the amount of a new recall includes the refunds of its original that are still in flight. */
     public boolean recallsPendingRefunds() {
         return isAtLeast(LEVEL_6);

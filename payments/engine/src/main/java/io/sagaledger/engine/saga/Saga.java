@@ -226,6 +226,15 @@ public final class Saga extends TransferRecord implements Effect.StateChange {
         }
     }
 
+    void removePayerNotice() {
+        SagaDetails current = getDetails();
+        IsoData iso = current.attributes().iso();
+        if (iso != null) {
+            details = current.withAttributes(current.attributes().withIso(iso.withoutPayerNotice()))
+                    .encode();
+        }
+    }
+
     public StepDefinition getCurrentStep() {
         return getDefinition().getStep(getStepIndex());
     }

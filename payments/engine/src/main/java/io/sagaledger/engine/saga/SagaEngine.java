@@ -88,6 +88,12 @@ public final class SagaEngine {
                             .formatted(
                                     saga.getCurrentStep().name(), saga.getId().toApiString(), reason));
         }
+        // Another copy of the pacs.008 may hold the id or get it later. Only the request's worker can tell, so only its
+        // response reports the outcome.
+        if ((saga.isUnclaimed() || reason == Reason.DUPLICATE_TRANSACTION)
+                && context.getRules().omitsUnclaimedNotices()) {
+            saga.removePayerNotice();
+        }
         if (saga.isUnclaimed()) {
             saga.markEndedUnclaimed(reason);
         }

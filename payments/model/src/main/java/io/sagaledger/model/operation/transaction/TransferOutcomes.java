@@ -37,11 +37,20 @@ public record TransferOutcomes(
                 callback);
     }
 
-    /** Like {@link #rejectRequest}, for a message whose creation time is too far ahead. The sender may correct that time. */
+    /** Like {@link #rejectRequest}, for a message whose creation time is too far ahead. Its timed key lasts until its validity ends. */
     public void rejectEarlyRequest(Response.Problem rejection, Consumer<Response> callback) {
         long creationMillis = Objects.requireNonNull(request.attributes().iso()).creationMillis();
         storeOutcome(
-                createTimedKey(), new Response.MessageOutcome(rejection, null, 0, creationMillis), rejection, callback);
+                createTimedKey(),
+                new Response.MessageOutcome(rejection, null, 0, creationMillis),
+                rejection,
+                result -> {
+                    if (result instanceof Response.Problem problem && !Problems.mayHaveMovedMoney(problem)) {
+                        rejectRequest(problem, callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                });
     }
 
     /** Like {@link #rejectRequest}, for a transfer that has ended without the claim of its id. */
@@ -63,11 +72,11 @@ public record TransferOutcomes(
                 .toTimedKey(Objects.requireNonNull(request.attributes().iso()).creationMillis());
     }
 
-    /** Like {@link #rejectRequest}, for a message that has expired. No copy can start, so nothing is stored. */
+    /** Like {@link #rejectRequest}, for a message that has expired. Its original can be older than its claim. */
     public void rejectExpiredRequest(Response.Problem rejection, Consumer<Response> callback) {
         createLookup(true).findTransfer(request::isRetryOf, original -> {
             if (Problems.isTransferNotFound(original)) {
-                callback.accept(rejection);
+                rejectRequest(rejection, callback);
             } else {
                 answerWithOriginal(original, callback);
             }
@@ -92,14 +101,31 @@ public record TransferOutcomes(
                 // The duplicate is stored, so the problem must not say that the request had no effect.
                 findOriginal(callback, () -> callback.accept(UNDECIDED));
             } else {
-                findOriginal(callback, () -> callback.accept(result));
+                findOriginal(callback, () -> storeStatus(outcome, callback, () -> callback.accept(result)));
+            }
+        });
+    }
+
+    /** Runs {@code action} once a pacs.028 would get {@code outcome} instead of the status of the id's holder. */
+    private void storeStatus(Response.MessageOutcome outcome, Consumer<Response> callback, Runnable action) {
+        IsoData iso = request.attributes().iso();
+        if (iso == null || iso.messageId() == null) {
+            action.run();
+            return;
+        }
+        var records = new StatusRecords(participantId, StatusRecords.CREDIT_TRANSFER, iso.messageId());
+        submitter.accept(records.createWrite(request.packedKey().normalize().toString(), outcome), response -> {
+            if (response.isProblem()) {
+                callback.accept(UNDECIDED);
+            } else {
+                action.run();
             }
         });
     }
 
     /** Answers a request that has the {@code stored} outcome. */
     public void answerWithOutcome(Response.MessageOutcome stored, Consumer<Response> callback) {
-        findOriginal(callback, () -> readOutcome(stored, callback));
+        findOriginal(callback, () -> storeStatus(stored, callback, () -> readOutcome(stored, callback)));
     }
 
     /** Answers with the stored outcome of a request that is no retry of the id's holder, or runs {@code alternative} if there is none. */
@@ -168,6 +194,9 @@ public record TransferOutcomes(
         if (!(original instanceof Response.Transfer transfer)) {
             callback.accept(
                     original instanceof Response.Problem problem && problem.awaitsRepair() ? problem : UNDECIDED);
+        } else if (transfer.attributes().isUnclaimed() && notifiesPayer(request.attributes())) {
+            // No notice follows if it ends unclaimed.
+            awaitState(transfer, TransferState.TERMINAL_MASK, callback);
         } else if (lacksNotice(transfer)) {
             submitter.accept(new RequestOutcomeNotice(transfer.id()), response -> {
                 if (isUnsupported(response)) {

@@ -64,6 +64,28 @@ public record CreateRecall(
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RecallCall(fields, call).startCall())));
 
+    /** Returns a request that finds the recall of {@code original} with {@code key}, and opens none. {@code otherRecall} supplies the parties. */
+    public static CreateRecall createRetry(
+            Response.Transfer otherRecall,
+            TransferId original,
+            String key,
+            long timeoutMillis,
+            @Nullable String reference,
+            TransferAttributes attributes) {
+        return new CreateRecall(
+                otherRecall.payer(),
+                key,
+                otherRecall.payee(),
+                otherRecall.payeeParticipantId(),
+                original,
+                0,
+                0,
+                Response.RefundTotal.UNREAD,
+                timeoutMillis,
+                reference,
+                attributes);
+    }
+
     @Override
     public boolean isRetryOf(Response.Transfer stored) {
         return hasTermsOf(stored, TransferKind.RECALL);

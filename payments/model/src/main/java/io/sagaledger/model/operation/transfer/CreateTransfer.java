@@ -568,7 +568,7 @@ public final class CreateTransfer implements Request.Payment, RowOperation {
                 && amount() == original.amount()
                 // The timeout and the deadline of a pacs.008 are not part of the message.
                 && (iso != null || computeDeadlineMillis(original.getStartMillis()) == original.deadlineMillis())
-                && (iso == null || originalIso == null || iso.isSamePayment(originalIso))
+                && (iso == null || (originalIso != null && iso.isSamePayment(originalIso)))
                 && attributes().hasTransactionId() == original.attributes().hasTransactionId()
                 && Objects.equals(reference(), original.reference())
                 && (currency() == null || original.currency().equals(currency()))

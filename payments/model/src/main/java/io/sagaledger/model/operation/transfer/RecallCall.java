@@ -64,19 +64,8 @@ final class RecallCall extends ReturnCall {
     @Override
     void findEarlierRequest(Response.@Nullable Transfer original) {
         searchShards(shard -> new FindRecall(shard, originalId, Long.MAX_VALUE), response -> {
-            var stored = (Response.Transfer) response;
-            call.submitRequest(new CreateRecall(
-                    stored.payer(),
-                    key,
-                    stored.payee(),
-                    stored.payeeParticipantId(),
-                    originalId,
-                    0,
-                    0,
-                    Response.RefundTotal.UNREAD,
-                    timeoutMillis,
-                    reference,
-                    attributes));
+            call.submitRequest(CreateRecall.createRetry(
+                    (Response.Transfer) response, originalId, key, timeoutMillis, reference, attributes));
         });
     }
 }
