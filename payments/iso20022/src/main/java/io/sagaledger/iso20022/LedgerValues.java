@@ -71,10 +71,13 @@ public final class LedgerValues {
         String idText = id.toApiString();
         String uetr = data.uetr() == null ? null : data.uetr().toString();
         String txId = null;
-        if (transactionId != null && SimpleTypes.TEXT_35.validator().test(transactionId)) {
+        // Without the payer's BIC, the payee's participant could not say whose transaction id it means.
+        boolean hasScope = role == ApprovalRole.PAYER || payerBic != null;
+        if (transactionId != null && hasScope && isValidTxId(transactionId)) {
             txId = transactionId;
         } else if (transactionId != null && SimpleTypes.UETR.validator().test(transactionId)) {
             uetr = transactionId;
+            txId = hasScope ? null : idText;
         } else {
             txId = idText;
         }
@@ -96,10 +99,14 @@ public final class LedgerValues {
                 payerBic);
     }
 
-    /** Returns whether the receiver of {@code transfer} got its id as the {@code TxId} or {@code RtrId}, because it has no transaction id that fits. */
-    public static boolean hasTransferIdAsTxId(TransferView transfer) {
-        PaymentReference payment =
-                toReference(transfer.id(), transfer.getTransactionId(), null, IsoData.EMPTY, ApprovalRole.PAYEE, null);
+    private static boolean isValidTxId(String text) {
+        return SimpleTypes.TEXT_35.validator().test(text) && text.codePoints().allMatch(SimpleTypes::isXmlCharacter);
+    }
+
+    /** Returns whether the receiver of {@code transfer} got its id as the {@code TxId} or {@code RtrId}, because no transaction id identifies it. */
+    public static boolean hasTransferIdAsTxId(TransferView transfer, @Nullable String payerBic) {
+        PaymentReference payment = toReference(
+                transfer.id(), transfer.getTransactionId(), null, IsoData.EMPTY, ApprovalRole.PAYEE, payerBic);
         return transfer.id().toApiString().equals(payment.txId());
     }
 

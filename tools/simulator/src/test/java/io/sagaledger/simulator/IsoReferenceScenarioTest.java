@@ -7,10 +7,18 @@ import static io.sagaledger.simulator.IsoDocuments.formatTxId;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.iso20022.LedgerValues;
 import io.sagaledger.iso20022.StatusReport;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaDetails;
+import io.sagaledger.model.TransactionIdState;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -144,6 +152,30 @@ class IsoReferenceScenarioTest extends IsoTestBase {
         assertThat(sendAsSouth(iso.createMessage().writeApproval(formatTxId(id))))
                 .isEqualTo("RJCT FF01");
         assertState(id, TransferState.APPROVING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsAJsonPaymentWhoseTransactionIdCannotIdentifyIt(boolean hasBic) {
+        iso.requireVerdicts();
+        iso.executeRequest(new PutParticipant("east", Patch.ofAbsent(), "secret"));
+        long account = hasBic ? payer : iso.scenario.createAccount(4, "east");
+        String transactionId = hasBic ? "T" + Character.toString(0xFFFE) : "T1";
+        TransferAttributes attributes = TransferAttributes.NONE.withTransactionIdState(TransactionIdState.PRESENT);
+        var payment = (Response.Transfer)
+                iso.executeRequest(new CreateTransfer(account, transactionId, payee, 500, 25_000, null, false, false)
+                        .withOptions(null, attributes));
+        iso.scenario.runFor(SECOND);
+        var details = new SagaDetails(PackedKey.of(transactionId), null, null).withAttributes(attributes);
+        String txId = LedgerValues.toReference(
+                        payment.id(), details, ApprovalRole.PAYEE, hasBic ? IsoScenario.NORTH_BIC : null)
+                .txId();
+        assertThat(txId).isEqualTo(payment.id().toApiString());
+
+        sendAsSouth(iso.createMessage().writeApproval(hasBic ? formatTxId(txId) : formatElement("OrgnlTxId", txId)));
+
+        iso.scenario.runFor(SECOND);
+        assertReceivedAmounts(500, 0);
     }
 
     private String startJsonPayment() {

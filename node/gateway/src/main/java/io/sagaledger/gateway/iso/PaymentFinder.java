@@ -168,7 +168,8 @@ final class PaymentFinder {
             return;
         }
         readTransfer(deliveredId, call, response -> {
-            if (response instanceof Response.Transfer transfer && LedgerValues.hasTransferIdAsTxId(transfer)) {
+            if (response instanceof Response.Transfer transfer
+                    && LedgerValues.hasTransferIdAsTxId(transfer, findPayerBic(transfer))) {
                 selection.addHolder(transfer);
             } else if (response.isProblem() && !Problems.isTransferNotFound(response)) {
                 callback.accept(new Match(response, List.of()));
@@ -177,6 +178,11 @@ final class PaymentFinder {
             // The payer's bank can have chosen the same text as the TxId of another payment.
             searchClaims(payment, selection, call, callback);
         });
+    }
+
+    private @Nullable String findPayerBic(Response.Transfer transfer) {
+        Settings.Participant payer = settings.getNewest().participantsById().get(transfer.payerParticipantId());
+        return payer == null ? null : payer.delivery().bic();
     }
 
     /** Returns whether {@code id} may be the id of a message that the sender wrote, and only looks like one of the platform. */

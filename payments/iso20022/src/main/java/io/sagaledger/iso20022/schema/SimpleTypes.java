@@ -77,6 +77,14 @@ public final class SimpleTypes {
         return new Simple(Kind.ENUMERATION, "one of " + codes, Set.of(codes.split(" "))::contains);
     }
 
+    public static boolean isXmlCharacter(int codePoint) {
+        if (codePoint < ' ') {
+            return codePoint == '\t' || codePoint == '\n' || codePoint == '\r';
+        }
+        return codePoint < Character.MIN_SURROGATE
+                || (codePoint > Character.MAX_SURROGATE && codePoint != 0xFFFE && codePoint != 0xFFFF);
+    }
+
     private static boolean hasLength(String text, int maxLength) {
         return !text.isEmpty() && (text.length() <= maxLength || text.codePointCount(0, text.length()) <= maxLength);
     }

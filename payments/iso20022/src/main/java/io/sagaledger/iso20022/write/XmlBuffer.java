@@ -1,5 +1,6 @@
 package io.sagaledger.iso20022.write;
 
+import io.sagaledger.iso20022.schema.SimpleTypes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -56,20 +57,13 @@ final class XmlBuffer {
             // A parser would turn a literal carriage return into a line feed.
             case '\r' -> appendMarkup("&#xD;");
             default -> {
-                byte[] encoded = Character.toString(isXmlCharacter(codePoint) ? codePoint : REPLACEMENT_CHARACTER)
+                byte[] encoded = Character.toString(
+                                SimpleTypes.isXmlCharacter(codePoint) ? codePoint : REPLACEMENT_CHARACTER)
                         .getBytes(StandardCharsets.UTF_8);
                 System.arraycopy(encoded, 0, bytes, length, encoded.length);
                 length += encoded.length;
             }
         }
-    }
-
-    private static boolean isXmlCharacter(int codePoint) {
-        if (codePoint < ' ') {
-            return codePoint == '\t' || codePoint == '\n';
-        }
-        return codePoint < Character.MIN_SURROGATE
-                || (codePoint > Character.MAX_SURROGATE && codePoint != 0xFFFE && codePoint != 0xFFFF);
     }
 
     /** Returns what was appended since the previous call. */
