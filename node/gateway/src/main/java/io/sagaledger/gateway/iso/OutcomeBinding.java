@@ -263,7 +263,8 @@ final class OutcomeBinding {
         if (!(response instanceof Response.MessageOutcome outcome)) {
             call.sendView(toTemporaryProblem(response));
         } else if (outcome.rejection() != null) {
-            storeStatus(outcome, () -> call.sendView(outcome.rejection()));
+            Response.Problem rejection = outcome.rejection();
+            storeStatus(outcome, () -> call.sendView(rejection));
         } else {
             execution = Objects.requireNonNull(outcome.execution());
             storeStatus(
