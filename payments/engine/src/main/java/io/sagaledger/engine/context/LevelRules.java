@@ -342,8 +342,8 @@ public enum LevelRules {
         return isAtLeast(LEVEL_6);
     }
 
-    /** Returns whether a hold finds its payee's participant before it waits for approval, also without a cap. */
-    public boolean findsHoldPayeeBeforeApproval() {
+    /** Returns whether a hold, refund or leg finds its payee's participant before it waits for approval, also without a cap. */
+    public boolean findsPayeeBeforeApproval() {
         return isAtLeast(LEVEL_6);
     }
 

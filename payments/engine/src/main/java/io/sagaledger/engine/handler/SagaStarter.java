@@ -464,7 +464,7 @@ final class SagaStarter {
         return (definition.getKind() == TransferKind.HOLD
                         || definition.getKind() == TransferKind.REFUND
                         || definition.isLeg())
-                && state.context.getRules().findsHoldPayeeBeforeApproval()
+                && state.context.getRules().findsPayeeBeforeApproval()
                 && state.settings.hasApprovalEndpoint(ApprovalRole.PAYER, saga.getPayerParticipantId());
     }
 
