@@ -16,6 +16,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [State machine: tables, snapshots and apply cost](state-machine.md)
 - [The receiving bank's decision](payee-approval.md)
 - [Relays between owners and banks](relays.md)
+- [The backlog of notices](notice-backlog.md)
 - [Transfer groups](transfer-groups.md)
 - [The cost of a group's leg](group-tables.md)
 - [Settlement windows](settlement-windows.md)
@@ -37,6 +38,8 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The ISO 20022 codec](iso20022-codec.md)
 - [ISO 20022 routes](iso20022-routes.md)
 - [What ISO 20022, windows and caps cost in `scheme`](iso20022-costs.md)
+- [The outcomes of payments' messages](message-outcomes.md)
+- [One outcome per return or recall message](message-outcomes-of-returns.md)
 - [Event cursors that never skip](event-cursors.md)
 - [One event feed per node](event-feed.md)
 - [Statements by time, and exports](statements-and-exports.md)
@@ -167,6 +170,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [The black-box checker](checker.md)
 - [Checking the corrected payment rules](payment-rule-checks.md)
 - [Checking transaction ids, aliases, recalls and ISO 20022](scheme-feature-checks.md)
+- [Tests on an aged cluster](aged-clusters.md)
 - [Independent promise check](promise-check.md)
 - [Independent promise check of 0.5.0](promise-check-5.md)
 - [Checks of backpressure, stragglers and restarts](backpressure-checks.md)

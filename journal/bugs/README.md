@@ -256,3 +256,106 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [T6: Unexplained results of benchmarks and commands](T6-unexplained-benchmark-results.md)
 - [F760: An overload with ISO 20022 finishes half of the capacity](F760-overload-halves-iso20022-goodput.md)
 - [F770: Payments nearly stop once the endpoints' connections run out](F770-endpoint-connections-run-out.md)
+- [F570: `verify` reports declines for an offline bank as violations of P7](F570-verify-reports-offline-declines.md)
+- [F670: A viewer's alias lookup gets 403 on its route](F670-viewer-cannot-look-up-an-alias.md)
+- [F671: `bench --workload instant` fails every run](F671-instant-expects-recall-notices.md)
+- [F801: A new bank's event stream ends the node](F801-recovered-participant-id-indexes-bit-set.md)
+- [F802: One ISO 20022 notice halts each owner in turn](F802-long-message-id-halts-owners.md)
+- [F803: One offline bank's notices fill the heap](F803-offline-bank-fills-heap.md)
+- [F804: Refused messages with long XML names end a node](F804-long-xml-names-exhaust-heap.md)
+- [F805: Another bank's refused request let a transaction id pay twice](F805-forbidden-request-lets-id-pay-twice.md)
+- [F806: A repeated pacs.004 paid twice after its `TxId` was reused](F806-return-pays-twice-after-txid-reuse.md)
+- [F807: An old pacs.002 approved a new payment](F807-old-verdict-approves-new-payment.md)
+- [F808: An invalid pacs.008 got the ACSC of another payment](F808-invalid-payment-gets-acsc-of-another.md)
+- [F809: A second payment with a used TxId got ACSC](F809-reused-txid-gets-acsc.md)
+- [F810: A pacs.008 that got RJCT paid when a copy arrived](F810-rejected-payment-pays-when-repeated.md)
+- [F811: A rejected pacs.004 paid later](F811-rejected-return-pays-later.md)
+- [F812: A CdtrAgt without a BIC paid a third bank's customer](F812-creditor-agent-without-bic.md)
+- [F813: A bank that had registered another's IBAN got its payments](F813-foreign-bank-receives-iban-payment.md)
+- [F814: A pacs.028 got `ACSC` for a rejected recall](F814-status-of-recall-is-that-of-payment.md)
+- [F815: A repeated camt.029 rejected a later recall](F815-rejection-without-effect-ends-later-recall.md)
+- [F816: An ISO 20022 bank could not answer a JSON payment by its `TxId`](F816-json-payment-is-unknown-by-delivered-txid.md)
+- [F817: A leg was credited without its bank's new approval](F817-leg-skips-new-credit-approval.md)
+- [F818: A multi-account read showed balances that the account never had](F818-multi-account-read-shows-foreign-balance.md)
+- [F819: `If-Match` was ignored on aliases and caps](F819-if-match-is-ignored.md)
+- [F820: A cap declined a payment within its headroom](F820-cap-declines-within-headroom.md)
+- [F821: A pending refund shrank or refused a recall](F821-pending-refund-shrinks-recall.md)
+- [F822: A transfer that expired near its deadline did not use its id](F822-expired-transfer-leaves-id-unused.md)
+- [F823: The retry of a declined duplicate lost its original when the payer's alias changed](F823-retry-of-duplicate-after-alias-change.md)
+- [F824: A change from pull to push discards undelivered outcomes](F824-delivery-change-loses-outcomes.md)
+- [F825: A PDNG never got its outcome](F825-repetition-gets-no-outcome.md)
+- [F826: One 400 of an endpoint loses a recall's notice](F826-recall-notice-dropped-after-400.md)
+- [F827: A camt.053 omitted 13 currencies](F827-statement-omits-currencies.md)
+- [F828: An exposure wrapped around at 2^63](F828-exposure-wraps-around.md)
+- [F829: Two banks could register one e-mail address](F829-email-spellings-are-separate-aliases.md)
+- [F830: A statement replaced a link, a pipe or a directory](F830-statement-replaces-any-path.md)
+- [F831: A stale XML declaration corrupts names](F831-stale-xml-declaration-corrupts-names.md)
+- [F832: A generation with large settings ends the nodes](F832-generation-with-large-settings-exhausts-heap.md)
+- [F833: A restarted node copies the settings for each shard](F833-restart-copies-settings-per-shard.md)
+- [F834: A duplicate that got RJCT AM05 paid later](F834-rejected-duplicate-pays-later.md)
+- [F835: Two equal returns without `RtrId` both got `ACSC`, and one was paid](F835-equal-returns-without-id-pay-once.md)
+- [F836: A paid return got `RJCT` after retention had deleted its payment](F836-return-is-rejected-after-deletion-of-payment.md)
+- [F841: A backup's cut lacked the payee of a completed transfer](F841-cut-lacks-payee-of-completed-transfer.md)
+- [F842: A node that was rolled back with its witnesses never caught up](F842-rolled-back-node-never-catches-up.md)
+- [F843: A recall returned a refunded payment again](F843-recall-returns-refunded-payment.md)
+- [F844: A lost claim let a transaction id pay twice](F844-lost-claim-lets-id-pay-twice.md)
+- [F845: A retry after its deadline did not restore a lost claim](F845-late-retry-restores-no-claim.md)
+- [F846: The retry of a missing debit paid twice once its payer's alias had moved](F846-missing-debit-after-alias-move.md)
+- [F847: Positions ignored booked losses](F847-positions-ignore-booked-losses.md)
+- [F848: The ids of lost windows were used again without a mark](F848-lost-window-ids-are-reused.md)
+- [F849: After a forced recovery, one unavailable shard or archive stopped all writes](F849-recovery-blocks-all-writes.md)
+- [F850: New payments from a moved alias read the archive](F850-moved-alias-reads-archive.md)
+- [F851: A pacs.004 without `RtrId` paid twice after its payment was repaired](F851-return-pays-twice-after-repaired-debit.md)
+- [F852: Credited payments and paid returns got RJCT after a forced recovery](F852-credited-payment-gets-rjct.md)
+- [F853: A repaired payment was unknown by the `ClrSysRef` of the platform's own camt.056](F853-repaired-payment-is-unknown-by-credit-id.md)
+- [F861: An overload admits payments that then expire](F861-overload-expires-admitted-payments.md)
+- [F862: A pulling bank never recovers from one pause](F862-pulling-bank-never-recovers.md)
+- [F863 and F946: After an outage, new payments expire behind the `cancel` notices](F863-requests-wait-behind-notices.md)
+- [F864: One bank's lookups by key fail the payments of others](F864-lookup-flood-fails-other-banks.md)
+- [F865: An overload answers started payments with transaction ids with 504](F865-refused-claim-gives-504.md)
+- [F866: One bank's closures fail another's payments by alias](F866-closures-fail-alias-payments.md)
+- [F868: A site that dies during an alias's move fails payments at other sites](F868-abandoned-move-fails-payments.md)
+- [F869: The shipped HAProxy configuration aborts the requests of a slow node](F869-haproxy-aborts-requests-of-slow-node.md)
+- [F870: A transfer to a shard that has long been unavailable is admitted](F870-idle-channel-admits-transfer.md)
+- [F871: One batch opened 250 recalls of a payment](F871-recalls-exceed-limit.md)
+- [F881: The example endpoint exits on a `completed` notice](F881-example-endpoint-exits-on-completed.md)
+- [F882: The Java client never finished a large message on a slow uplink](F882-client-repeats-large-message.md)
+- [F883: A pacs.002 that named its payment by `MsgId` was refused](F883-verdict-by-message-id-is-refused.md)
+- [F884: The runbook's command removed the alias quota](F884-quota-command-removes-omitted-quota.md)
+- [F885: Deletions revealed aliases without the lookup limit](F885-deletion-bypasses-lookup-limit.md)
+- [F886: A reference forged a line of `messages`](F886-reference-forges-output-line.md)
+- [F887: Valid IBANs of 11 countries were refused](F887-registered-iban-formats-are-refused.md)
+- [F888: A camt.056 carried codes outside its ISO code set](F888-reason-is-outside-code-set.md)
+- [F889: A camt.053 changed under the same MsgId](F889-statement-changes-under-its-message-id.md)
+- [F890: A fee was accepted for an unknown currency](F890-fee-in-unknown-currency.md)
+- [F891: `messages` exited with 1 after it had approved a payment](F891-messages-exits-with-1.md)
+- [F892: The console hid a bank's outage](F892-console-hides-failing-banks.md)
+- [F893: Four misleading displays of the console](F893-console-misleads.md)
+- [F894: Three faults raised no alert, or only a minor one](F894-missing-alerts.md)
+- [F895: A window could be paid out twice, and a suspended bank could create recalls and aliases](F895-repeated-settlement-pays-again.md)
+- [F896: `bench` printed 571 MB for 500 rates](F896-bench-prints-tables-repeatedly.md)
+- [F897: Control characters make a post of 1.9 MB](F897-post-exceeds-one-mebibyte.md)
+- [F901: A hold within one bank counted in its exposure](F901-hold-within-one-bank-counts-in-exposure.md)
+- [F902: One bank's multi-account reads stalled the workers](F902-multi-account-reads-stall-workers.md)
+- [F903: One bank's reads of its positions stalled the shards beside another's groups](F903-position-reads-stall-beside-groups.md)
+- [F904: An event stream with a future `from` delivers earlier transfers](F904-future-from-delivers-earlier-events.md)
+- [F911: A node without a quorum answered `RJCT` for a paid return](F911-stale-bic-rejects-paid-return.md)
+- [F912: A client's payments blocked its own verdicts](F912-payments-block-own-verdicts.md)
+- [F913: A message acted on a payment that all its references but `TxId` contradicted](F913-contradicting-references-are-ignored.md)
+- [F914: A proxy's error in XML counted as a status report](F914-proxy-error-counts-as-report.md)
+- [F915: A completed payment got `AG09` if its sender's `MsgId` had the form of a transfer id](F915-own-message-id-hides-payment.md)
+- [F916: Consecutive exports of settlements omitted records](F916-settlement-exports-omit-records.md)
+- [F917: 100 partial returns of one payment ended with an unknown outcome](F917-partial-returns-time-out.md)
+- [F918: A signed-off bank cannot pay between its own accounts](F918-sign-off-declines-own-payment.md)
+- [F921: A new payment to an alias took the payee of a lost debit](F921-new-payment-takes-payee-of-lost-debit.md)
+- [F922: The lookup of a credited payment got the final 404](F922-lookup-of-missing-debit-gets-404.md)
+- [F923: A lead of log time refuses payments before their deadline](F923-log-lead-refuses-deadlines.md)
+- [F924: The first settlement of a shard took 16 MiB of each replica's disk](F924-first-settlement-maps-16-mib.md)
+- [F936: A paid pacs.008 got RJCT AM05 when repeated with another timeout_ms](F936-repetition-with-other-timeout.md)
+- [F937: A replica returned a replaced claim after installing a snapshot](F937-replaced-claim-after-snapshot.md)
+- [F951: A replica without a quorum attested payees](F951-replica-without-quorum-attests-payees.md)
+- [F966: Changes of many aliases invalidate the attestations of others](F966-alias-changes-invalidate-other-aliases.md)
+- [F976: A few refused notices throttled all others](F976-refused-notices-throttle-backlog.md)
+- [F977, F978, F980, F981: Gaps of the conditional updates](F977-gaps-of-conditional-updates.md)
+- [F979: Refused messages with long namespaces still ended a node](F979-cached-namespaces-exhaust-heap.md)
+- [T15: Two simulator seeds had failed without a fix on record](T15-two-failed-seeds.md)
