@@ -58,7 +58,9 @@ class JdkClientTest {
         assertThat(accepted.getReason()).isNull();
         assertThat(accounts.listEntries(PAYEE, null, null, null, null, null).getEntries())
                 .isNotEmpty();
-        assertThat(new OperatorApi(client).putParticipant("jdk", null, null).getApprovalUrl())
+        assertThat(new OperatorApi(client)
+                        .putParticipant("jdk", null, null, null)
+                        .getApprovalUrl())
                 .isNull();
         assertThat(new NodeApi(client).getStatus().getSites()).hasSize(5);
     }

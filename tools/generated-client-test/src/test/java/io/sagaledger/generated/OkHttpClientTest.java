@@ -50,7 +50,9 @@ class OkHttpClientTest {
         assertThat(accepted.getReason()).isNull();
         assertThat(accounts.listEntries(PAYEE, null, null, null, null, null).getEntries())
                 .isNotEmpty();
-        assertThat(new OperatorApi(client).putParticipant("okhttp", null, null).getApprovalUrl())
+        assertThat(new OperatorApi(client)
+                        .putParticipant("okhttp", null, null, null)
+                        .getApprovalUrl())
                 .isNull();
         assertThat(new NodeApi(client).getStatus().getSites()).hasSize(5);
     }
