@@ -88,3 +88,17 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 - CI does not run `ReleasedBinariesTest`.
 - [Six tests](bugs/T5-unstable-tests.md) have failed without a proven cause.
 - Unexplained, each seen once: 1,003 answers of 504 in a flood on a cold cluster, and a `cluster status` that did not end within 60 s.
+
+## From the tests of the fixes of 0.6.0
+
+- F952: on 2d7c03f5, simulator seed 1032 reports a saga that is "still approving after" a closure. The closure and the reopening are back to back, and no response showed `crediting`, so it is probably a false alarm of `AccountRuleChecker`. That is unproven.
+- A pacs.004 that is in flight when its validity ends may pay after another copy got `DT01`. A copy with a later `CreDtTm` can outlive its stored outcome. An old verdict may approve a new payment once `history_days` has deleted the old one.
+- A valid `CxlId` that is quoted or has outer spaces got `RJCT` once. A stale `message_format` at a lagging node may lose outcomes.
+- A bank without a URL keeps the outcomes of its ISO 20022 payments indefinitely, and may then get 429. A change to `push` without a URL discards its recall notices.
+- Holds that stay `approving` may leave uncounted copies at their owners, as in F803. Concurrent lists of aliases each scan 100,000 slots on the apply thread. `from=` with `include=holds` may replay older `held` lines.
+- `IsoOptions.TERMINAL` creates an `HttpClient` per call: 2,000 calls used 4,342 threads.
+- The guard for aliases of lost accounts in `SagaStarter` is skipped without a payee's attestation. After a repaired debit, `refund_of` names an id that gets 404.
+- F867's long namespaces are refused, but all banks' large messages still share one queue per node.
+- Legs and sweeps that have begun credit a closed account, which `accounts.md` states and the first payment rule of `guarantees.md` contradicts.
+- Two runs of a generation with large settings and concurrent settings writes timed out at a load average of about 250, so that case has no result.
+- `IsoLostRecordScenarioTest.rejectsNoPaidReturnWhosePaymentAndBindingAreLost` got `PDNG` under a discarded design of F870, and `BandwidthScenarioTest` failed once before a rebase. Neither was traced.

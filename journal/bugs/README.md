@@ -359,3 +359,17 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F977, F978, F980, F981: Gaps of the conditional updates](F977-gaps-of-conditional-updates.md)
 - [F979: Refused messages with long namespaces still ended a node](F979-cached-namespaces-exhaust-heap.md)
 - [T15: Two simulator seeds had failed without a fix on record](T15-two-failed-seeds.md)
+- [F984: A paid pacs.008 got a notice with `RJCT`](F984-paid-pacs008-gets-rjct-notice.md)
+- [F985: A pacs.028 reported the outcome of another message](F985-pacs028-reports-another-message.md)
+- [F986: A pacs.008 got the `ACSC` of a JSON transfer](F986-pacs008-gets-acsc-of-json-transfer.md)
+- [F987: A rejected pacs.004 paid when it had one more reference](F987-rejected-return-pays-with-another-reference.md)
+- [F988: `DT01` and `FF01` did not bind the copies of a message](F988-unstored-rejection-changes-to-acsc.md)
+- [F989: A return that level 5 had paid got `AM05` after the finalization](F989-paid-return-is-rejected-after-upgrade.md)
+- [F990: A pacs.008 paid after a notice with `RJCT AB03`](F990-expired-pacs008-pays-after-rjct-notice.md)
+- [F991: A payment of a bank without a BIC could not be answered by its `TxId`](F991-payment-of-bank-without-bic-is-unknown-by-txid.md)
+- [F992: A leg or refund within one bank counted in its exposure](F992-leg-within-one-bank-counts-in-exposure.md)
+- [F993: A multi-account read counts the legs of a group ahead of other entries](F993-multi-account-read-counts-legs-ahead.md)
+- [F994: A capped payment was admitted and expired during a reconciliation](F994-capped-payment-expires-after-recovery.md)
+- [F995: A cap declines the spending of a credit whose reply is delayed](F995-cap-overlooks-credit-without-reply.md)
+- [F996: A restore verified a cut whose payees were reopened after it](F996-restore-verifies-cut-with-closed-payee.md)
+- [F997: A cap that wrapped around on 0.5.0 stays wrong after the upgrade](F997-wrapped-cap-survives-upgrade.md)
