@@ -102,3 +102,4 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 - Legs and sweeps that have begun credit a closed account, which `accounts.md` states and the first payment rule of `guarantees.md` contradicts.
 - Two runs of a generation with large settings and concurrent settings writes timed out at a load average of about 250, so that case has no result.
 - `IsoLostRecordScenarioTest.rejectsNoPaidReturnWhosePaymentAndBindingAreLost` got `PDNG` under a discarded design of F870, and `BandwidthScenarioTest` failed once before a rebase. Neither was traced.
+- If a JSON retry repairs the lost debit of a pacs.008, that pacs.008 probably gets `AM05`. A pacs.028 about a pacs.008 that was rejected below level 6 gets the status of the payment that holds its `TxId`.

@@ -25,6 +25,7 @@ import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Counterparty;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Delivery;
 import io.sagaledger.model.Limits;
@@ -48,6 +49,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -181,6 +183,11 @@ class GoldenBytesTest {
         golden.<Request>addValue(
                 "FencedWrite/waited",
                 new FencedWrite(fenced.write(), fenced.deadlineMillis(), fenced.key(), 800),
+                Request::writeTo,
+                Operations::readRequest);
+        golden.<Request>addValue(
+                "BookLoss/counterparty",
+                new BookLoss(1, "key", 2, new Counterparty(3, 4)),
                 Request::writeTo,
                 Operations::readRequest);
         golden.<Request>addValue(

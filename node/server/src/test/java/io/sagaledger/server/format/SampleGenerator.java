@@ -188,7 +188,7 @@ public enum SampleGenerator {
             // Release 0.4.0 has no such component, and the samples keep its bytes.
             return type.equals(Delivery.class) ? Delivery.DEFAULT : Delivery.Change.NONE;
         }
-        if (path.equals(".expectedVersion") && type.equals(Long.class)) {
+        if ((path.equals(".expectedVersion") && type.equals(Long.class)) || path.equals(".counterparty")) {
             // Release 0.5.0 has no such component, and the samples keep its bytes.
             return null;
         }
