@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -30,6 +31,7 @@ final class ReleasedClientProgram {
 
     private static final int THREAD_COUNT = 200;
     private static final int WARM_UP_TRANSFER_COUNT = 1_000;
+    private static final int RETRY_WINDOW_SIZE = 10_000;
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(30);
 
     private final Map<NewTransfer, String> transferIds = new ConcurrentHashMap<>();
@@ -96,14 +98,20 @@ final class ReleasedClientProgram {
 
     private void checkLedger(SagaledgerClient client) {
         transferIds.entrySet().stream()
-                .map(original -> client.createTransfer(original.getKey())
-                        .thenAccept(retry -> checkEqual("id of " + original.getKey(), original.getValue(), retry.id())))
-                .toList()
-                .forEach(CompletableFuture::join);
+                .gather(Gatherers.windowFixed(RETRY_WINDOW_SIZE))
+                .forEach(window -> checkRetries(client, window));
         for (Account account :
                 client.getAccounts(List.copyOf(balanceChanges.keySet())).join()) {
             checkEqual("balance of " + account, OPENING_BALANCE + balanceChanges.get(account.id()), account.balance());
         }
+    }
+
+    private static void checkRetries(SagaledgerClient client, List<Map.Entry<NewTransfer, String>> originals) {
+        originals.stream()
+                .map(original -> client.createTransfer(original.getKey())
+                        .thenAccept(retry -> checkEqual("id of " + original.getKey(), original.getValue(), retry.id())))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private static void checkEqual(String name, Object expected, Object actual) {
