@@ -113,3 +113,11 @@ The whole suite ran on `e203d688` while the hypervisor took 54 to 56% of the hos
 | `TutorialTest` | Its first script timed out. |
 | `BackupRepairTest.uploadsABaseIfNoLogObjectOfAShardIsReadable` | It timed out after 200 s. |
 | `DescriptorLimitTest.servesWhileIdleConnectionsExceedTheDescriptorLimit` | The node was not ready at its one probe, after 83 s. |
+
+## With level 6, at a load average of 240
+
+| Test | Cause | Change |
+|---|---|---|
+| `CycleSchedulerTest.writesOutputOfWorkersInCycleThatReadTheirInput` saw both frames in the second cycle | Its long interval removes the cycle's deadline, but not the 15 ms after which a worker's thread runs a cycle in place of a slow inline run. With a pause of 100 ms in a worker, the test failed too, although by a timeout. | The test keeps that pause and gives the workers long timeouts, as does `CycleWriteTest`. A node's timeouts are unchanged. |
+| `ReadinessProbeTest.healthyNodesStayReadyWhileShardsAreUnavailable` got 503 from an unaffected node | Unknown. One sample without a quorum makes a node unready, so late heartbeats would explain it. | None |
+| `ReleasedBinariesTest` passed, but each node grew to 7 GiB | Its client retried all 357,856 transfers at once. | It retries 10,000 at a time. |

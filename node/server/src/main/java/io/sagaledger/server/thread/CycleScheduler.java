@@ -40,6 +40,7 @@ final class CycleScheduler<C> {
             Actor<C> consensus,
             Consumer<C> flushLog,
             List<? extends Actor<?>> workers,
+            WorkerThread.Timeouts workerTimeouts,
             Function<String, ThreadFactory> threadFactories) {
         this.interval = interval;
         this.consensus = consensus;
@@ -52,6 +53,7 @@ final class CycleScheduler<C> {
                         worker,
                         barrier.createParty(),
                         () -> peerLoop.runIfReleased(() -> runIteration(false)),
+                        workerTimeouts,
                         workerFactory))
                 .toList();
     }

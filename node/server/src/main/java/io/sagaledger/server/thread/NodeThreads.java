@@ -59,7 +59,12 @@ public final class NodeThreads {
                 .limit(workerCount)
                 .toList();
         cycles = new CycleScheduler<>(
-                cycleInterval::getNanos, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
+                cycleInterval::getNanos,
+                consensus,
+                ConsensusNode::flushLog,
+                workers,
+                WorkerThread.Timeouts.DEFAULT,
+                this::createThreadFactory);
         placement = new Actor<>();
         relay = new Actor<>();
         relayThread = new ActorThread(relay, createThreadFactory("approval-relay"), RELAY_INTERVAL_NANOS);

@@ -9,13 +9,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * continues by itself. While an inline run is overdue, this thread is free, and runs the node's cycles instead.
  */
 final class WorkerThread extends ParkingThread {
+    /**
+     * @param inlineNanos after which an inline run is overdue
+     * @param cycleNanos without a cycle, as when consensus hangs, after which the worker runs by itself, so that its requests time out
+     */
+    record Timeouts(long inlineNanos, long cycleNanos) {
+        /** With the poll interval, {@code inlineNanos} is well below the 50 ms between two heartbeats. */
+        static final Timeouts DEFAULT =
+                new Timeouts(TimeUnit.MILLISECONDS.toNanos(15), TimeUnit.MILLISECONDS.toNanos(50));
+    }
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    /** With the poll interval, this is well below the 50 ms between two heartbeats. */
-    private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-
-    /** While no cycle starts for this long, as when consensus hangs, the worker runs by itself, so that its requests time out. */
-    private static final long CYCLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** The weight of the newest run in {@link #getExpectedNanos}, as a divisor. */
     private static final int RUNS_PER_ESTIMATE = 8;
@@ -23,6 +27,7 @@ final class WorkerThread extends ParkingThread {
     private final Actor<?> worker;
     private final CycleBarrier.Party party;
     private final Runnable substituteCycle;
+    private final Timeouts timeouts;
     private final AtomicBoolean runRequested = new AtomicBoolean();
     private volatile boolean busy;
     private volatile long cycleNanos = System.nanoTime();
@@ -30,11 +35,17 @@ final class WorkerThread extends ParkingThread {
     private volatile long expectedNanos;
 
     /** {@code substituteCycle} runs one cycle of the node, and no worker inline. */
-    WorkerThread(Actor<?> worker, CycleBarrier.Party party, Runnable substituteCycle, ThreadFactory factory) {
+    WorkerThread(
+            Actor<?> worker,
+            CycleBarrier.Party party,
+            Runnable substituteCycle,
+            Timeouts timeouts,
+            ThreadFactory factory) {
         super(factory);
         this.worker = worker;
         this.party = party;
         this.substituteCycle = substituteCycle;
+        this.timeouts = timeouts;
     }
 
     /** Records that a cycle has started, and returns whether the worker has a task or a due timer. */
@@ -58,7 +69,7 @@ final class WorkerThread extends ParkingThread {
 
     /** Runs the worker on the calling thread, and leaves any backlog to this one. */
     void runInline() {
-        inlineDeadlineNanos = System.nanoTime() + INLINE_TIMEOUT_NANOS;
+        inlineDeadlineNanos = System.nanoTime() + timeouts.inlineNanos();
         try {
             if (runWorker()) {
                 requestRun();
@@ -95,7 +106,7 @@ final class WorkerThread extends ParkingThread {
             parkUntil(System.nanoTime() + POLL_INTERVAL_NANOS);
         }
         boolean requested = runRequested.getAndSet(false);
-        if (!requested && !isInlineOverdue() && System.nanoTime() - cycleNanos < CYCLE_TIMEOUT_NANOS) {
+        if (!requested && !isInlineOverdue() && System.nanoTime() - cycleNanos < timeouts.cycleNanos()) {
             return;
         }
         busy = true;

@@ -31,12 +31,7 @@ class CycleSchedulerTest {
     private final List<Actor<int[]>> actors = List.of(consensus, workers.getFirst(), workers.getLast());
     private final AtomicInteger cycleCount = new AtomicInteger();
     private volatile long intervalNanos = SHORT_INTERVAL.toNanos();
-    private final CycleScheduler<int[]> scheduler = new CycleScheduler<>(
-            () -> intervalNanos,
-            consensus,
-            _ -> cycleCount.incrementAndGet(),
-            workers,
-            name -> Thread.ofPlatform().name(name, 0).daemon().factory());
+    private CycleScheduler<int[]> scheduler;
 
     @AfterEach
     void stopThreads() throws InterruptedException {
@@ -57,7 +52,11 @@ class CycleSchedulerTest {
                     written.countDown();
                 }));
         consensus.postTask(_ -> {
-            workers.getFirst().postTask(_ -> sendFrame.accept("first proposal"));
+            workers.getFirst().postTask(_ -> {
+                // A thread can wait this long for a core.
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+                sendFrame.accept("first proposal");
+            });
             workers.getLast().postTask(_ -> sendFrame.accept("second proposal"));
         });
 
@@ -153,6 +152,15 @@ class CycleSchedulerTest {
     }
 
     private void startThreads() {
+        scheduler = new CycleScheduler<>(
+                () -> intervalNanos,
+                consensus,
+                _ -> cycleCount.incrementAndGet(),
+                workers,
+                intervalNanos == LONG_INTERVAL.toNanos()
+                        ? new WorkerThread.Timeouts(intervalNanos, intervalNanos)
+                        : WorkerThread.Timeouts.DEFAULT,
+                name -> Thread.ofPlatform().name(name, 0).daemon().factory());
         actors.forEach(actor -> actor.start(new int[1], _ -> Long.MAX_VALUE));
         scheduler.startThreads();
     }

@@ -27,6 +27,7 @@ class CycleWriteTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final int PEER = 2;
     private static final int RECORD_HEADER_BYTES = 16;
+    private static final long LONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Actor<int[]> consensus = new Actor<>();
     private final List<Actor<int[]>> workers = List.of(new Actor<>(), new Actor<>());
@@ -36,6 +37,7 @@ class CycleWriteTest {
             consensus,
             _ -> {},
             workers,
+            new WorkerThread.Timeouts(LONG_INTERVAL_NANOS, LONG_INTERVAL_NANOS),
             name -> Thread.ofPlatform().name(name, 0).daemon().factory());
 
     @Test
@@ -82,7 +84,7 @@ class CycleWriteTest {
             return TimeUnit.MILLISECONDS.toNanos(1);
         }
         input.run();
-        return TimeUnit.SECONDS.toNanos(30);
+        return LONG_INTERVAL_NANOS;
     }
 
     private void postFrames(PeerTransport sender) {
