@@ -12,7 +12,7 @@ The normal form uses ICU's simple case folding and UTS 46, and then puts a final
 
 Stored hashes cannot be converted, because the cluster has no values. `EmailForms` lists the old form of the request's own spelling, the old forms of its Punycode, capital and non-final spellings, and the normal form.
 `AliasForms` tries them in that order, so each of two duplicates from 0.5.0 keeps its own spelling. A creation and a payment first read which form exists. A retry whose alias was deleted tries the other forms after `idempotency_key_reused`.
-Until the upgrade is finalized, a creation stores the old form, which a node of 0.5.0 finds. No log entry or message has changed.
+Until the upgrade is finalized, a creation stores the old form, which a node of 0.5.0 finds. No log entry or message has changed. F1001, F1002 and F1005 correct regressions of this fix.
 
 | Rejected, and not built | Why |
 |---|---|

@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Commands that an operator repeats, mistypes or gives only in part. */
 @Timeout(180)
@@ -42,6 +45,27 @@ class OperatorCommandsTest {
                 .filteredOn(participant -> participant.name().equals("partial-quotas"))
                 .extracting(Participant.Summary::quotas)
                 .containsExactly(new Participant.Quotas(0L, null, 3L));
+    }
+
+    @Test
+    void answersAKeyedQuotaRetryAfterAnotherQuotaHasChanged() {
+        client.putParticipant("retried-quotas", null).join();
+        runCommand(0, "participant quotas retried-quotas --accounts 50 --key retried-quotas");
+        runCommand(0, "participant quotas retried-quotas --aliases 0");
+
+        runCommand(0, "participant quotas retried-quotas --accounts 50 --key retried-quotas");
+        runCommand(1, "participant quotas retried-quotas --accounts 51 --key retried-quotas");
+    }
+
+    @Test
+    @ExpectedToFail(value = "F1004", withExceptions = MultipleFailuresError.class)
+    void answersAKeyedQuotaRetryAfterItsOwnAndAnotherQuotaHaveChanged() {
+        client.putParticipant("replaced-quotas", null).join();
+        String command = "participant quotas replaced-quotas --accounts 50 --key replaced-quotas";
+        runCommand(0, command);
+        runCommand(0, "participant quotas replaced-quotas --accounts 60 --aliases 0");
+
+        assertAll(() -> runCommand(0, command));
     }
 
     @Test

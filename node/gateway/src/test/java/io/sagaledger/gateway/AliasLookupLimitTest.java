@@ -6,6 +6,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccountProfile;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,28 @@ class AliasLookupLimitTest extends GatewayTestBase {
         assertThat(answeredCount).isBetween(10L, 131L);
         assertThat(results.lines().filter(result -> result.contains("participant_alias_lookups_per_s")))
                 .hasSize(GUESS_COUNT - (int) answeredCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsRefusedCreationsOnlyWhileAMissLeavesNoAlias(boolean isAtQuota) throws Exception {
+        limitLookups();
+        String lines = "{'op':'create_alias','type':'email','value':'a@example.com','account':1}\n".repeat(GUESS_COUNT);
+        long answeredCount = 0;
+
+        for (ErrorCode code :
+                List.of(isAtQuota ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.ALIAS_EXISTS, ErrorCode.ALIAS_EXISTS)) {
+            backend.override = request -> request instanceof Request.ForAlias
+                    ? new Response.Problem(code, "refused")
+                    : request instanceof GetAccountProfile ? new Response.AccountProfile("EUR", 1) : null;
+            answeredCount += sendUnchecked(buildRequest(FakeBackend.PAYER_TOKEN, "POST /v1/batch", lines))
+                    .body()
+                    .lines()
+                    .filter(result -> result.contains("refused"))
+                    .count();
+        }
+
+        assertThat(answeredCount).isBetween(isAtQuota ? 10L : 2 * GUESS_COUNT, isAtQuota ? 131L : 2 * GUESS_COUNT);
     }
 
     private void limitLookups() throws Exception {

@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.IDNA;
+import com.ibm.icu.util.ICUInputTooLongException;
 import java.net.IDN;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -29,10 +30,15 @@ final class EmailForms {
         /** Returns an invalid {@code label} unchanged. */
         static String convertLabel(String label, boolean toAscii) {
             var info = new IDNA.Info();
-            StringBuilder result = toAscii
-                    ? INSTANCE.labelToASCII(label, new StringBuilder(), info)
-                    : INSTANCE.labelToUnicode(label, new StringBuilder(), info);
-            return info.hasErrors() ? label : result.toString();
+            try {
+                StringBuilder result = toAscii
+                        ? INSTANCE.labelToASCII(label, new StringBuilder(), info)
+                        : INSTANCE.labelToUnicode(label, new StringBuilder(), info);
+                return info.hasErrors() ? label : result.toString();
+            } catch (ICUInputTooLongException _) {
+                // The mapping of UTS 46 can expand a label beyond the input limit of Punycode.
+                return label;
+            }
         }
     }
 

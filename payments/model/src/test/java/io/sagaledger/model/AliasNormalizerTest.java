@@ -85,6 +85,13 @@ class AliasNormalizerTest {
         assertThat(AliasNormalizer.listValues(AliasType.EMAIL, spelling)).hasSize(1);
     }
 
+    @Test
+    void acceptsALabelThatExpandsBeyondTheLimitOfPunycode() {
+        String address = "a@" + "\ufdfa".repeat(100) + ".example";
+
+        assertThat(AliasNormalizer.listValues(AliasType.EMAIL, address)).startsWith(address);
+    }
+
     /** The IBAN registry lacks the last country, whose aliases release 0.5.0 has accepted. */
     @ParameterizedTest
     @CsvSource({

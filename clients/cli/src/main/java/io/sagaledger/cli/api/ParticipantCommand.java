@@ -1,12 +1,15 @@
 package io.sagaledger.cli.api;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.SagaledgerException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -164,15 +167,33 @@ public final class ParticipantCommand {
         options.checkOptions();
         return api.runOperation(
                 client -> client.listParticipants().thenCompose(participants -> {
-                    Participant.Quotas current = participants.stream()
+                    Participant.Summary summary = participants.stream()
                             .filter(participant -> participant.name().equals(name))
                             .findFirst()
-                            .map(Participant.Summary::quotas)
-                            .orElse(new Participant.Quotas(null, null));
-                    return key.applyTo(client).putQuotas(name, options.applyTo(current));
+                            .orElse(null);
+                    var noQuotas = new Participant.Quotas(null, null);
+                    Participant.Quotas current =
+                            summary == null ? noQuotas : Objects.requireNonNullElse(summary.quotas(), noQuotas);
+                    Participant.Quotas updated = options.applyTo(current);
+                    return key.applyTo(client)
+                            .putQuotas(name, updated)
+                            .thenApply(participant -> new QuotaResult(participant, participant.quotas()))
+                            // The body includes the omitted quotas, so a retry has another body once they have changed.
+                            .exceptionallyCompose(
+                                    failure -> summary != null && updated.equals(current) && isKeyReused(failure)
+                                            ? CompletableFuture.completedFuture(
+                                                    new QuotaResult(summary, summary.quotas()))
+                                            : CompletableFuture.failedFuture(failure));
                 }),
-                participant -> "Quotas: " + formatQuotas(participant.quotas()),
+                result -> "Quotas: " + formatQuotas(result.quotas()),
                 _ -> true);
+    }
+
+    private record QuotaResult(@JsonValue Record participant, Participant.@Nullable Quotas quotas) {}
+
+    private static boolean isKeyReused(Throwable failure) {
+        return failure.getCause() instanceof SagaledgerException refusal
+                && refusal.getCode().equals("idempotency_key_reused");
     }
 
     @Command(

@@ -35,6 +35,8 @@ record FencedCall(
     /** Bounds how far an owner's log time is behind this node's estimate, including a log clock that slews during the timeout. */
     private static final long CLOCK_MARGIN_MILLIS = 500;
 
+    private static final long EXPIRED_DEADLINE_MILLIS = 1;
+
     /** Refuses a call that has waited through an interruption, because its client may since have sent later writes to another node. */
     static FencedCall create(
             RouteCall call, Fields fields, Exchange exchange, Backend backend, ScheduledExecutorService eventLoop) {
@@ -78,6 +80,19 @@ record FencedCall(
     @Override
     public void submitRequest(Request request) {
         submitRequest(getPrincipal(), request, call::sendView);
+    }
+
+    /** An owner looks up the key before it checks the deadline, so an expired write is a lookup that release 0.5.0 also answers. */
+    @Override
+    public void findKeyedResponse(Request.Fenceable write, Consumer<@Nullable Response> callback) {
+        if (key == null) {
+            callback.accept(null);
+            return;
+        }
+        call.submitRequest(
+                getPrincipal(),
+                new FencedWrite(write, EXPIRED_DEADLINE_MILLIS, key),
+                response -> callback.accept(FencedWrite.EXPIRED.equals(response) ? null : response));
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.gateway.json.TransferResult;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -26,6 +27,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
+import io.sagaledger.model.operation.alias.CreateAlias;
 import io.sagaledger.model.operation.alias.DeleteAlias;
 import io.sagaledger.model.operation.alias.GetAlias;
 import io.sagaledger.model.operation.alias.UpdateAlias;
@@ -146,6 +148,7 @@ public final class OperationExecutor {
             } else {
                 var execution = new Execution(start);
                 execution.changesAlias = operation.hasType(UpdateAlias.class) || operation.hasType(DeleteAlias.class);
+                execution.createsAlias = operation.hasType(CreateAlias.class);
                 execution.readsAlias = operation.hasType(GetAlias.class);
                 RouteCall call = operation.isFenced()
                         ? FencedCall.create(
@@ -282,6 +285,11 @@ public final class OperationExecutor {
                 };
     }
 
+    private static boolean isRefusedForCapacity(View view) {
+        return view instanceof Response.Problem problem
+                && (problem.code() == ErrorCode.QUOTA_EXCEEDED || problem.code() == ErrorCode.CAPACITY_EXCEEDED);
+    }
+
     /** One admitted operation. */
     private final class Execution implements RouteCall, RequestSubmitter {
         private final RequestSubmitter client;
@@ -292,6 +300,7 @@ public final class OperationExecutor {
 
         private boolean reportsDuration;
         private boolean changesAlias;
+        private boolean createsAlias;
         private boolean readsAlias;
         private @Nullable Runnable restartAction;
         private boolean restarted;
@@ -423,6 +432,9 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
+            if (createsAlias && isRefusedForCapacity(view)) {
+                queue.recordRefusedAliasCreation();
+            }
             if (countsAsLookup(view) && !queue.tryAcquireAliasLookup()) {
                 finishOperation(ParticipantQueue.ALIAS_LOOKUPS_EXCEEDED);
                 return;
@@ -450,6 +462,12 @@ public final class OperationExecutor {
                         ? null
                         : gateway.settings().getNewest().participants().get(holderName);
                 return holder == null || holder.id() != principal.participantId();
+            }
+            // While a miss leaves no alias, creations are lookups. Both results must count, or the 429 would
+            // distinguish them.
+            if (createsAlias && view instanceof Response.Problem problem) {
+                return isRefusedForCapacity(problem)
+                        || (problem.code() == ErrorCode.ALIAS_EXISTS && queue.hasRecentRefusedAliasCreation());
             }
             return (readsAlias || changesAlias) && revealsExistence(view);
         }

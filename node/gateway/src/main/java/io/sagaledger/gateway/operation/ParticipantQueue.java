@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** What one participant uses of one node's gateway, and its fixed limits there. Thread-safe. */
 public final class ParticipantQueue {
@@ -53,6 +54,7 @@ public final class ParticipantQueue {
     private final RateLimit settingsChanges =
             new RateLimit(SETTINGS_CHANGE_INTERVAL_NANOS, SETTINGS_CHANGE_BURST_COUNT);
     private final RateLimit aliasLookups;
+    private volatile @Nullable Long refusedAliasCreationNanos;
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicLong waitingBatchBytes = new AtomicLong();
     private final AtomicInteger operationCount = new AtomicInteger();
@@ -152,6 +154,17 @@ public final class ParticipantQueue {
     /** Counts a lookup of an alias, or returns false, so that a participant cannot list the customers of the others by guessing. */
     boolean tryAcquireAliasLookup() {
         return operator || aliasLookups.tryAcquire(node.getNanoTime());
+    }
+
+    void recordRefusedAliasCreation() {
+        refusedAliasCreationNanos = node.getNanoTime();
+    }
+
+    /** Returns whether a quota or the capacity has refused a creation within the period of a burst of lookups. */
+    boolean hasRecentRefusedAliasCreation() {
+        Long refusalNanos = refusedAliasCreationNanos;
+        return refusalNanos != null
+                && node.getNanoTime() - refusalNanos < ALIAS_LOOKUP_BURST_SECONDS * NANOS_PER_SECOND;
     }
 
     public void releaseOperations(int count) {

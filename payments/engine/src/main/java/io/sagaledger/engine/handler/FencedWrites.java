@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link FencedWrite} before its deadline, records its key, and answers its retries. */
 final class FencedWrites implements KeyScope {
-    private static final Response.Problem EXPIRED = new Response.Problem(
-            ErrorCode.NO_QUORUM,
-            "The write was not logged within %d ms. The request had no effect.".formatted(FencedWrite.TIMEOUT_MILLIS));
-
     private static final Response.Problem OVERTAKEN = new Response.Problem(
             ErrorCode.NO_QUORUM, "A later update was applied while this one was delayed. The request had no effect.");
 
@@ -43,7 +39,7 @@ final class FencedWrites implements KeyScope {
 
     ApplyResult applyWrite(Caller caller, FencedWrite fenced) {
         if (state.context.getTimeMillis() >= fenced.deadlineMillis()) {
-            return new ApplyResult.Ready(EXPIRED);
+            return new ApplyResult.Ready(FencedWrite.EXPIRED);
         }
         if (state.recentUpdates.isOvertaken(caller.principal(), fenced)) {
             return new ApplyResult.Ready(OVERTAKEN);

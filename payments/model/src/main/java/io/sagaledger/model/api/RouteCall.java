@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One call of a route. Its handler ends it exactly once. Callbacks run later, on the handler's thread. */
 public interface RouteCall {
@@ -17,6 +18,11 @@ public interface RouteCall {
 
     /** Submits {@code request} as the caller, and ends the call with its response. */
     void submitRequest(Request request);
+
+    /** Passes the response to {@code write} to {@code callback} if the call's key is in use for its target, and otherwise null. It never applies {@code write}. */
+    default void findKeyedResponse(Request.Fenceable write, Consumer<@Nullable Response> callback) {
+        callback.accept(null);
+    }
 
     /** Ends the call. */
     void sendView(View view);

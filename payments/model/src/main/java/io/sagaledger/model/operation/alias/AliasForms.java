@@ -49,9 +49,19 @@ public record AliasForms(List<ParsedAlias> forms) {
         return new AliasForms(forms);
     }
 
-    /** Submits the request of {@code factory} for each form until one exists, and ends {@code call} with the result. */
+    /** Submits the request of {@code factory} for each enabled form until one exists, and ends {@code call} with the result. */
     void submitToExisting(RouteCall call, Function<AliasHash, Request.ForAlias> factory) {
-        submitToAny(forms.stream().distinct().toList(), call, factory);
+        if (forms.size() == 1) {
+            submitToAny(forms, call, factory);
+            return;
+        }
+        answerRetry(
+                call,
+                factory,
+                () -> readFinalization(
+                        call,
+                        isFinalized -> submitToAny(
+                                isFinalized ? listDistinctForms() : List.of(forms.getFirst()), call, factory)));
     }
 
     private static void submitToAny(
@@ -60,52 +70,99 @@ public record AliasForms(List<ParsedAlias> forms) {
                 candidates,
                 form -> factory.apply(form.hash()),
                 call,
-                (form, response) -> call.sendView(
-                        response instanceof Response.Alias alias
-                                ? new View.AliasWithValue(alias, form.value())
-                                : response));
+                (form, response) -> sendResponse(form, response, call));
     }
 
-    /** Submits a creation to the form that exists, which refuses it unless it is a retry, or else to the form of the cluster's feature level. */
+    private static void sendResponse(ParsedAlias form, Response response, RouteCall call) {
+        call.sendView(
+                response instanceof Response.Alias alias ? new View.AliasWithValue(alias, form.value()) : response);
+    }
+
+    /** Submits a creation to the form that exists, which refuses it, or else to the form of the cluster's feature level. */
     void submitCreation(RouteCall call, Function<AliasHash, Request.ForAlias> factory) {
         if (forms.size() == 1) {
             submitToAny(forms, call, factory);
             return;
         }
-        findExisting(call, existing -> {
-            if (existing != null) {
-                submitToAny(List.of(existing), call, factory);
-                return;
+        answerRetry(
+                call,
+                factory,
+                () -> findExisting(call, existing -> {
+                    if (existing != null) {
+                        submitToAny(List.of(existing), call, factory);
+                    } else {
+                        readFinalization(
+                                call,
+                                isFinalized -> submitToAny(
+                                        List.of(isFinalized ? forms.getLast() : forms.getFirst()), call, factory));
+                    }
+                }));
+    }
+
+    /** Ends {@code call} if any form has its key, and otherwise runs {@code alternative}. A key is stored with the form of the first attempt. */
+    private void answerRetry(RouteCall call, Function<AliasHash, Request.ForAlias> factory, Runnable alternative) {
+        answerRetry(listDistinctForms(), call, factory, alternative);
+    }
+
+    private static void answerRetry(
+            List<ParsedAlias> candidates,
+            RouteCall call,
+            Function<AliasHash, Request.ForAlias> factory,
+            Runnable alternative) {
+        if (candidates.isEmpty() || !(factory.apply(candidates.getFirst().hash()) instanceof Request.Fenceable write)) {
+            alternative.run();
+            return;
+        }
+        List<ParsedAlias> remaining = candidates.subList(1, candidates.size());
+        call.findKeyedResponse(write, response -> {
+            if (response == null) {
+                answerRetry(remaining, call, factory, alternative);
+            } else if (hasCode(response, ErrorCode.IDEMPOTENCY_KEY_REUSED)) {
+                // Release 0.5.0 has accepted one key for each form.
+                answerRetry(remaining, call, factory, () -> call.sendView(response));
+            } else {
+                sendResponse(candidates.getFirst(), response, call);
             }
-            call.submitRequest(call.getPrincipal(), new GetStatus(), response -> {
-                if (response instanceof Response.SiteStatus status) {
-                    // Until the upgrade is finalized, a node of release 0.5.0 must find the alias by this spelling.
-                    boolean isFinalized =
-                            status.shards().stream().anyMatch(shard -> shard.featureLevel() >= FeatureLevel.LEVEL_6);
-                    submitToAny(List.of(isFinalized ? forms.getLast() : forms.getFirst()), call, factory);
-                } else {
-                    call.sendView(response);
-                }
-            });
         });
     }
 
-    /** Passes the hashes to {@code callback}, starting with that of the form that exists. A failed read ends {@code call} instead. */
+    /** Until the upgrade is finalized, a request uses only its own form, because its retry can reach a node of release 0.5.0. */
+    private static void readFinalization(RouteCall call, Consumer<Boolean> callback) {
+        call.submitRequest(call.getPrincipal(), new GetStatus(), response -> {
+            if (response instanceof Response.SiteStatus status) {
+                callback.accept(
+                        status.shards().stream().anyMatch(shard -> shard.featureLevel() >= FeatureLevel.LEVEL_6));
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
+
+    /** Passes the hashes to {@code callback}, starting with that of a new payment. A failed read ends {@code call} instead. */
     public void listHashes(RouteCall call, Consumer<List<AliasHash>> callback) {
         if (forms.size() == 1) {
             callback.accept(List.of(forms.getFirst().hash()));
             return;
         }
-        findExisting(call, existing -> {
-            List<ParsedAlias> ordered = new ArrayList<>(forms);
-            // An alias that is created meanwhile has the last form.
-            ordered.addFirst(Objects.requireNonNullElse(existing, forms.getLast()));
-            callback.accept(ordered.stream().map(ParsedAlias::hash).distinct().toList());
-        });
+        findExisting(
+                call,
+                existing -> readFinalization(call, isFinalized -> {
+                    List<ParsedAlias> ordered = new ArrayList<>(forms);
+                    if (isFinalized) {
+                        // An alias that is created meanwhile has the last form.
+                        ordered.addFirst(Objects.requireNonNullElse(existing, forms.getLast()));
+                    }
+                    callback.accept(
+                            ordered.stream().map(ParsedAlias::hash).distinct().toList());
+                }));
+    }
+
+    private List<ParsedAlias> listDistinctForms() {
+        return forms.stream().distinct().toList();
     }
 
     private void findExisting(RouteCall call, Consumer<@Nullable ParsedAlias> callback) {
-        List<ParsedAlias> candidates = forms.stream().distinct().toList();
+        List<ParsedAlias> candidates = listDistinctForms();
         call.submitRequests(
                 candidates.stream().map(form -> new GetAlias(form.hash(), true)).toList(), responses -> {
                     for (int index = 0; index < candidates.size(); index++) {

@@ -3,8 +3,10 @@ package io.sagaledger.model.operation.cluster;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.KeyCodec;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.Operations;
@@ -44,6 +46,11 @@ public record FencedWrite(
 
     /** The time from a gateway's submission to the deadline. It covers a takeover. */
     public static final long TIMEOUT_MILLIS = 4_000;
+
+    /** The response after the deadline, unless the key is in use. Gateways compare it, so its text must not change. */
+    public static final Response.Problem EXPIRED = new Response.Problem(
+            ErrorCode.NO_QUORUM,
+            "The write was not logged within %d ms. The request had no effect.".formatted(TIMEOUT_MILLIS));
 
     /** Precedes {@code waitMillis} in the position of the deadline, which is positive. */
     private static final long WAIT_MARKER = 0;

@@ -2,12 +2,15 @@ package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.model.AliasHash;
 import io.sagaledger.model.PartyAliases;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.RowHandler;
 import io.sagaledger.model.api.RowOperation;
 import io.sagaledger.model.operation.alias.AliasForms;
+import io.sagaledger.model.operation.transaction.TransactionLookup;
 import io.sagaledger.replica.machine.RequestRow;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,13 +48,44 @@ record TransferHandler(RowHandler parser) implements RowHandler {
                 payers -> listHashes(payeeForms, parsed.payee(), call, payees -> {
                     List<PartyAliases> candidates = new ArrayList<>();
                     payers.forEach(payer -> payees.forEach(payee -> candidates.add(PartyAliases.of(payer, payee))));
-                    AliasForms.submitUntilFound(
-                            candidates,
-                            aliases -> transfer.withOptions(
-                                    transfer.currency(), transfer.attributes().withAliases(aliases)),
-                            call,
-                            (_, response) -> transfer.continueCall(response, call));
+                    if (parsed.payer() == null) {
+                        submitCandidates(transfer, candidates, call);
+                    } else {
+                        submitWithOriginalAliases(transfer, candidates, call);
+                    }
                 }));
+    }
+
+    /** The payer's alias can have another form and account than in the first attempt, so only the transaction id identifies the original. */
+    private static void submitWithOriginalAliases(
+            CreateTransfer transfer, List<PartyAliases> candidates, RouteCall call) {
+        new TransactionLookup(
+                        (read, callback) -> call.submitRequest(call.getPrincipal(), read, callback),
+                        call.getPrincipal().participantId(),
+                        null,
+                        transfer.packedKey().normalize(),
+                        true)
+                .findCurrentHolder(false, (_, holder) -> {
+                    if (holder instanceof Response.Transfer original
+                            && candidates.contains(original.attributes().aliases())) {
+                        submitCandidates(transfer, List.of(original.attributes().aliases()), call);
+                    } else if (holder instanceof Response.Problem problem
+                            && !Problems.isTransferNotFound(problem)
+                            && !problem.awaitsRepair()) {
+                        call.sendView(problem);
+                    } else {
+                        submitCandidates(transfer, candidates, call);
+                    }
+                });
+    }
+
+    private static void submitCandidates(CreateTransfer transfer, List<PartyAliases> candidates, RouteCall call) {
+        AliasForms.submitUntilFound(
+                candidates,
+                aliases -> transfer.withOptions(
+                        transfer.currency(), transfer.attributes().withAliases(aliases)),
+                call,
+                (_, response) -> transfer.continueCall(response, call));
     }
 
     /** Returns null unless the fields name an alias with several forms. */
