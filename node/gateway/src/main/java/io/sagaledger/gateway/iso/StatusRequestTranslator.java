@@ -95,24 +95,9 @@ record StatusRequestTranslator(PaymentFinder finder) {
                 senderId,
                 type.getName(),
                 Objects.requireNonNull(payment.message()).id());
-        Consumer<Response.MessageOutcome> decisionCallback = decision -> {
-            if (decision.transferId() != null && !paymentId.equals(decision.transferId())) {
-                missAction.run();
-            } else if (decision.rejection() != null) {
-                call.sendView(decision.rejection());
-            } else {
-                readOutcome(
-                        OutcomeBinding.createExecutionRead(
-                                senderId,
-                                Objects.requireNonNull(decision.execution()),
-                                finder.getShard(decision.value())),
-                        call,
-                        outcome -> RecordingCall.sendOutcome(call, outcome),
-                        missAction);
-            }
-        };
-        Runnable readByPayment = () -> readOutcome(
-                records.createRead(OutcomeBinding.createStatusName(paymentId)), call, decisionCallback, missAction);
+        GetMessageOutcome paymentRead = records.createRead(OutcomeBinding.createStatusName(paymentId));
+        Runnable readByPayment =
+                () -> readOutcome(paymentRead, call, decision -> sendDecision(decision, call, missAction), missAction);
         String ownId = payment.instructionId();
         if (ownId == null) {
             readByPayment.run();
@@ -120,11 +105,70 @@ record StatusRequestTranslator(PaymentFinder finder) {
         }
         // OrgnlInstrId can also be that of the payment.
         IsoData iso = Objects.requireNonNullElse(found.attributes().iso(), IsoData.EMPTY);
+        Runnable idMissAction = ownId.equals(iso.instructionId()) ? readByPayment : missAction;
         readOutcome(
                 records.createRead(OutcomeBinding.createStatusName(ownId)),
                 call,
-                decisionCallback,
-                ownId.equals(iso.instructionId()) ? readByPayment : missAction);
+                decision -> {
+                    if (decision.transferId() == null) {
+                        Runnable reject = () -> sendDecision(decision, call, missAction);
+                        readOutcome(
+                                paymentRead, call, bound -> findCorrection(type, ownId, bound, call, reject), reject);
+                    } else if (paymentId.equals(decision.transferId())) {
+                        sendDecision(decision, call, missAction);
+                    } else {
+                        idMissAction.run();
+                    }
+                },
+                idMissAction);
+    }
+
+    /** Runs {@code missAction} if {@code decision} has a target, but no stored execution. */
+    private void sendDecision(Response.MessageOutcome decision, RouteCall call, Runnable missAction) {
+        if (decision.rejection() != null) {
+            call.sendView(decision.rejection());
+            return;
+        }
+        readOutcome(
+                OutcomeBinding.createExecutionRead(
+                        call.getPrincipal().participantId(),
+                        Objects.requireNonNull(decision.execution()),
+                        finder.getShard(decision.value())),
+                call,
+                outcome -> RecordingCall.sendOutcome(call, outcome),
+                missAction);
+    }
+
+    /**
+     * A rejection without a payment leaves {@code ownId} unused, so a corrected transaction can have taken effect under it. {@code decision} is
+     * the message's first one for the payment, and can belong to another id. Runs {@code missAction} unless a transfer has {@code ownId}.
+     */
+    private void findCorrection(
+            MessageType type, String ownId, Response.MessageOutcome decision, RouteCall call, Runnable missAction) {
+        if (decision.rejection() != null) {
+            missAction.run();
+        } else if (type == MessageType.PAYMENT_RETURN) {
+            var target = new Target(Objects.requireNonNull(decision.transferId()), decision.value());
+            new ReturnLookup(call, finder.getShardCount())
+                    .findFirstReturn(
+                            List.of(new Probe(target, createReturnKey(ownId))),
+                            (_, transfer) -> call.sendView(transfer),
+                            missAction);
+        } else {
+            var recallCall = new NestedCall(call, view -> {
+                if ((view instanceof Response.Transfer recall && ownId.equals(recall.key()))
+                        || (view instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem))) {
+                    call.sendView(view);
+                } else {
+                    missAction.run();
+                }
+            });
+            sendDecision(decision, recallCall, missAction);
+        }
+    }
+
+    private static String createReturnKey(String returnId) {
+        return MessageType.PAYMENT_RETURN.getName() + " " + returnId;
     }
 
     private static void readOutcome(
@@ -176,7 +220,7 @@ record StatusRequestTranslator(PaymentFinder finder) {
         String type = MessageType.PAYMENT_RETURN.getName();
         List<String> keys = new ArrayList<>();
         if (payment.instructionId() != null) {
-            keys.add(type + " " + payment.instructionId());
+            keys.add(createReturnKey(payment.instructionId()));
         }
         keys.add(OutcomeBinding.createIndexedId(type, messageId, 0));
         keys.add(ReturnLookup.createLevel5Key(messageId, found.id()));
