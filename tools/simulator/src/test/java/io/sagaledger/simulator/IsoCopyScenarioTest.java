@@ -353,6 +353,62 @@ class IsoCopyScenarioTest extends IsoTestBase {
         assertReceivedAmounts(500, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-720, -13, 13, 72})
+    void keepsRejectingAReturnWhoseCreationTimeAndReferencesAreCorrected(int offsetHours) {
+        completePayment(FeatureLevel.LATEST);
+        String outOfRange = new IsoDocuments(
+                        "M", iso.getTime().plus(Duration.ofHours(offsetHours)).toString())
+                .writeReturn("R1", PAYMENT, 100);
+        assertThat(sendAsSouth(outOfRange)).isEqualTo("RJCT DT01");
+        iso.skipTime(Duration.ofHours(1));
+
+        String status = sendAsSouth(
+                iso.createMessage().writeReturn("R1", PAYMENT + formatElement("OrgnlEndToEndId", "E2E"), 100));
+
+        assertAll(() -> assertThat(status).isEqualTo("RJCT DT01"));
+        assertThat(sendAsSouth(outOfRange)).isEqualTo("RJCT DT01");
+        assertReceivedAmounts(500, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "F1014", withExceptions = MultipleFailuresError.class)
+    void opensARecallWhoseIdEqualsTheAssignmentIdOfAnEarlierOne() {
+        completePayment(FeatureLevel.LATEST);
+        assertThat(sendAsNorth(new IsoDocuments("1", iso.getTime().toString()).writeRecall(null, PAYMENT)))
+                .isEqualTo("ACCP");
+        sendAsSouth(iso.createMessage().writeRecallRejection("S1", PAYMENT));
+
+        String status = sendAsNorth(iso.createMessage().writeRecall("1", PAYMENT));
+
+        assertAll(() -> assertThat(status).isEqualTo("ACCP"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "F1014", withExceptions = MultipleFailuresError.class)
+    void opensARecallWhoseAssignmentIdEqualsTheIdOfAnEarlierOne() {
+        completePayment(FeatureLevel.LATEST);
+        openRecall("1", PAYMENT);
+        sendAsSouth(iso.createMessage().writeRecallRejection("S1", PAYMENT));
+
+        String status = sendAsNorth(new IsoDocuments("1", iso.getTime().toString()).writeRecall(null, PAYMENT));
+
+        assertAll(() -> assertThat(status).isEqualTo("ACCP"));
+    }
+
+    @Test
+    void opensNoRecallForACopyOfALevel5RecallWithoutAnId() {
+        completePayment(FeatureLevel.LEVEL_5);
+        String document = iso.createMessage().writeRecall(null, PAYMENT);
+        assertThat(sendAsNorth(document)).isEqualTo("ACCP");
+        sendAsSouth(iso.createMessage().writeRecallRejection("S1", PAYMENT));
+
+        iso.finalizeUpgrade();
+
+        assertThat(sendAsNorth(document)).isEqualTo("RJCT MS03");
+        openRecall("C1", PAYMENT);
+    }
+
     @Test
     void storesNoRejectionOfAnExpiredReturnThatLevel5HasPaid() {
         completePayment(FeatureLevel.LEVEL_5);

@@ -83,20 +83,13 @@ final class ReturnTranslator {
             searchTarget(search, callback);
             return;
         }
-        // The rejection is stored for all copies, so it must not hide one that has paid without a binding.
+        // A target is bound like that of a current message, so that the rejection in answerWithoutExecution applies to
+        // all references to it.
         Consumer<View> reject = view -> search.sendView(
                 view instanceof Response.Problem problem && Problems.mayHaveMovedMoney(problem)
                         ? problem
                         : validity.createProblem());
-        searchTarget(
-                new NestedCall(search, reject),
-                target -> findEffect(target, hasEffect -> {
-                    if (hasEffect) {
-                        callback.accept(target);
-                    } else {
-                        search.sendView(validity.createProblem());
-                    }
-                }));
+        searchTarget(new NestedCall(search, reject), callback);
     }
 
     private void searchTarget(RouteCall search, Consumer<Target> callback) {
