@@ -103,3 +103,8 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 - Two runs of a generation with large settings and concurrent settings writes timed out at a load average of about 250, so that case has no result.
 - `IsoLostRecordScenarioTest.rejectsNoPaidReturnWhosePaymentAndBindingAreLost` got `PDNG` under a discarded design of F870, and `BandwidthScenarioTest` failed once before a rebase. Neither was traced.
 - If a JSON retry repairs the lost debit of a pacs.008, that pacs.008 probably gets `AM05`. A pacs.028 about a pacs.008 that was rejected below level 6 gets the status of the payment that holds its `TxId`.
+- A backlog with many refused notices drained in 35 to 40 s, and in 25 s on 0.5.0, in one run each on a busy host. A page with a refusal never adapts its size.
+- By the code, changes of retention and fees and `retire-secrets` have no condition, a restriction from before the finalization records no version, and neither does an unconditional move of an alias to its present account.
+- The key lookups of an e-mail alias with several stored forms and its write are not atomic ([F1001](bugs/F1001-alias-retry-applies-under-another-form.md)).
+- With two returns of one payment in a message, a pacs.028 without `OrgnlInstrId` reports either. One about a pacs.008 that got `RC01`, and whose `TxId` no payment holds, gets `AG09` instead of that rejection.
+- A pacs.008 that expires before its claim shows as `expired` to a lookup by payer and key, although a copy can pay after its IBAN has moved. No bank is notified of the expiry (F990).

@@ -373,3 +373,10 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F995: A cap declines the spending of a credit whose reply is delayed](F995-cap-overlooks-credit-without-reply.md)
 - [F996: A restore verified a cut whose payees were reopened after it](F996-restore-verifies-cut-with-closed-payee.md)
 - [F997: A cap that wrapped around on 0.5.0 stays wrong after the upgrade](F997-wrapped-cap-survives-upgrade.md)
+- [F1001: A keyed alias change applied twice, and payments reached the wrong account](F1001-alias-retry-applies-under-another-form.md)
+- [F1002: The retry of a payment got 422 at a node of 0.5.0](F1002-alias-payment-retry-gets-422-at-old-node.md)
+- [F1003: A bank at its alias quota tested aliases without the lookup limit](F1003-creation-at-quota-bypasses-lookup-limit.md)
+- [F1004: The retry of a keyed `participant quotas` exits with 1](F1004-keyed-quota-command-retry-is-refused.md)
+- [F1005: An e-mail alias with an expanding domain label got 500](F1005-expanding-email-label-gets-500.md)
+- [F1020, F1021, F1022, F1023: More gaps of the conditional updates](F1020-more-gaps-of-conditional-updates.md)
+- [T11, T13, T14: Gaps of the suite](T11-T14-gaps-of-the-suite.md)

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.client.Account;
 import io.sagaledger.client.Alias;
 import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
@@ -21,6 +22,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,49 @@ class AbandonedUpdateTest {
     }
 
     @Test
+    void keepsALaterApprovalUrlAfterAnAbandonedSwitchToPull() throws Exception {
+        String name = "abandoned-delivery";
+        client.putParticipant(name).join();
+        EndpointChanges changes =
+                EndpointChanges.NONE.withDelivery(Participant.Delivery.PULL).withApprovesDebits(false);
+        String line = captureUpdate(proxied -> proxied.updateEndpoints(name, changes));
+
+        client.setApprovalUrl(name, "http://127.0.0.1:1/").join();
+
+        assertThat(forwardLine(line)).isEqualTo(412);
+    }
+
+    @Test
+    void appliesAnUpdateThatAnIdenticalOneHasOvertaken() throws Exception {
+        String name = "identical-updates";
+        client.putParticipant(name).join();
+        List<Function<SagaledgerClient, CompletableFuture<?>>> updates = List.of(
+                sender -> sender.updateEndpoints(name, EndpointChanges.NONE.withBic("IDENDEFF")),
+                sender -> sender.putQuotas(name, new Participant.Quotas(null, null)));
+
+        for (var update : updates) {
+            assertThat(overtakeUpdate(update, update)).isCompleted();
+        }
+    }
+
+    @Test
+    void mergesAQuotaWithAConcurrentChangeOfAnotherOne() throws Exception {
+        String name = "concurrent-quotas";
+        client.putParticipant(name).join();
+
+        assertThat(overtakeUpdate(
+                        sender -> sender.updateQuotas(name, quotas -> new Participant.Quotas(500L, quotas.openSagas())),
+                        sender -> sender.putQuotas(name, new Participant.Quotas(null, 0L))))
+                .isCompleted();
+        assertThat(overtakeUpdate(
+                        sender -> sender.updateQuotas(name, quotas -> new Participant.Quotas(900L, quotas.openSagas())),
+                        sender -> sender.updateQuotas(name, quotas -> new Participant.Quotas(5L, quotas.openSagas()))))
+                .isCompletedExceptionally();
+
+        assertThat(client.putParticipant(name).join().quotas()).isEqualTo(new Participant.Quotas(5L, 0L));
+    }
+
+    @Test
     @ExpectedToFail(value = "F977", withExceptions = MultipleFailuresError.class)
     void keepsAClosureAfterAnAbandonedFreeze() throws Exception {
         long id = createAccount(882_400);
@@ -170,14 +215,67 @@ class AbandonedUpdateTest {
                 .id();
     }
 
+    /** Applies {@code concurrent} between the reads and the first write of {@code update}, and returns the result of {@code update} when it is done. */
+    private CompletableFuture<?> overtakeUpdate(
+            Function<SagaledgerClient, CompletableFuture<?>> update,
+            Function<SagaledgerClient, CompletableFuture<?>> concurrent)
+            throws IOException {
+        var overtaken = new AtomicBoolean();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                String body = readBody(exchange);
+                if (isUpdate(body) && !overtaken.getAndSet(true)) {
+                    concurrent.apply(client).join();
+                }
+                forwardRequest(exchange, body);
+            } catch (Exception exception) {
+                throw new IOException(exception);
+            }
+        });
+        proxy.start();
+        try (var proxied = createClient(proxy)) {
+            CompletableFuture<?> result = update.apply(proxied);
+            result.handle((_, _) -> true).join();
+            assertThat(overtaken).isTrue();
+            return result;
+        } finally {
+            proxy.stop(0);
+        }
+    }
+
+    private SagaledgerClient createClient(HttpServer proxy) {
+        URI url = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
+        return new SagaledgerClient(new ClientConfig(List.of(url), token));
+    }
+
+    private static String readBody(HttpExchange exchange) throws IOException {
+        return new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    private static boolean isUpdate(String body) throws IOException {
+        return new ObjectMapper().readTree(body).has("key");
+    }
+
+    private void forwardRequest(HttpExchange exchange, String body) throws Exception {
+        String response = "{}";
+        if (!body.isEmpty()) {
+            response = api.getResult("POST /v1/batch", null, body) + "\n";
+        } else if (exchange.getRequestURI().getPath().equals("/v1/participants")) {
+            response =
+                    api.getResult("GET " + exchange.getRequestURI(), null, "").toString();
+        }
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(response.getBytes(StandardCharsets.UTF_8));
+    }
+
     /** Returns the batch line of the update. The proxy answers the reads before it. */
     private String captureUpdate(Function<SagaledgerClient, CompletableFuture<?>> update) throws IOException {
         var captured = new CompletableFuture<String>();
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> forwardUnlessUpdate(exchange, captured));
         proxy.start();
-        URI url = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
-        try (var proxied = new SagaledgerClient(new ClientConfig(List.of(url), token))) {
+        try (var proxied = createClient(proxy)) {
             var _ = update.apply(proxied);
             return captured.join();
         } finally {
@@ -186,15 +284,13 @@ class AbandonedUpdateTest {
     }
 
     private void forwardUnlessUpdate(HttpExchange exchange, CompletableFuture<String> captured) throws IOException {
-        String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-        if (new ObjectMapper().readTree(body).has("key")) {
+        String body = readBody(exchange);
+        if (isUpdate(body)) {
             captured.complete(body);
             return;
         }
         try (exchange) {
-            String response = body.isEmpty() ? "{}" : api.getResult("POST /v1/batch", null, body) + "\n";
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(response.getBytes(StandardCharsets.UTF_8));
+            forwardRequest(exchange, body);
         } catch (Exception exception) {
             captured.completeExceptionally(exception);
         }

@@ -23,6 +23,9 @@ final class ConditionalUpdate<S, T> implements CancellableWork {
         CompletableFuture<Boolean> mayRepeat(S previous, S current);
     }
 
+    /** Only this distinguishes the conflict of an unfinalized upgrade from others, also at a node of 0.5.0. */
+    private static final String LEVEL_REFUSAL_PREFIX = "The request needs feature_level=";
+
     private final Target<S> target;
     /** Sends the update with the given version, or without a condition if that is null. */
     private final Function<@Nullable Long, CompletableFuture<T>> sender;
@@ -85,7 +88,7 @@ final class ConditionalUpdate<S, T> implements CancellableWork {
 
     /** Until its upgrade from 0.5.0 is finalized, a cluster has conditions only for accounts. */
     private static boolean isConditionUnsupported(SagaledgerException refusal) {
-        return refusal.getCode().equals("conflict")
+        return (refusal.getCode().equals("conflict") && refusal.getDetail().startsWith(LEVEL_REFUSAL_PREFIX))
                 || "if_match".equals(refusal.getField())
                 || "op".equals(refusal.getField());
     }

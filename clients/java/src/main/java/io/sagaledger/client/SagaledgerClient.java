@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -602,6 +604,20 @@ public final class SagaledgerClient implements AutoCloseable {
     /** Replaces all quotas of a participant that exists. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
         return updateParticipant(name, "quotas", quotas);
+    }
+
+    /** Replaces the quotas of a participant with {@code change} of its present ones, and keeps a concurrent change of another quota. {@code change} can run several times. */
+    public CompletableFuture<Participant> updateQuotas(String name, UnaryOperator<Participant.Quotas> change) {
+        var target = new QuotaTarget(getTargets().client(), name, change);
+        ObjectNode line = createLine("update_participant").put("name", name);
+        addUpdateKey(line);
+        Function<@Nullable Long, CompletableFuture<Participant>> sender = version -> submitWrite(
+                addCondition(line.deepCopy().putPOJO("quotas", target.getUpdatedQuotas()), version), Participant.class);
+        return ConditionalUpdate.submitUpdate(
+                target,
+                version -> version == null
+                        ? target.readQuotas().thenCompose(quotas -> sender.apply(null))
+                        : sender.apply(version));
     }
 
     /** Creates a new signing secret. Posts also have the signatures of the earlier ones until {@link #retireSigningSecrets}. */

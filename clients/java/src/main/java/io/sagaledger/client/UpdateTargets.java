@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -108,7 +109,18 @@ record UpdateTargets(SagaledgerClient client) {
         JsonNode present = ApiJson.MAPPER.valueToTree(participant);
         ObjectNode expected =
                 ApiJson.MAPPER.convertValue(line.deepCopy().without(List.of("op", "key")), ObjectNode.class);
-        return expected.properties().stream().allMatch(field -> field.getValue().equals(present.get(field.getKey())));
+        return expected.properties().stream().allMatch(field -> hasValue(participant, present, field));
+    }
+
+    /** The list has a BIC with its branch code, and null for quotas that are all unlimited. */
+    private static boolean hasValue(
+            Participant.Summary participant, JsonNode present, Map.Entry<String, JsonNode> field) {
+        JsonNode value = field.getValue();
+        return value.equals(present.get(field.getKey()))
+                || (field.getKey().equals("bic") && present.path("bic").asText().equals(value.asText() + "XXX"))
+                || (field.getKey().equals("quotas")
+                        && QuotaTarget.getQuotas(participant)
+                                .equals(ApiJson.MAPPER.convertValue(value, Participant.Quotas.class)));
     }
 
     /** Only a sign-off fails its condition. */

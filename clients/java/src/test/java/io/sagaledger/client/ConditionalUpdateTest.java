@@ -76,12 +76,26 @@ class ConditionalUpdateTest {
     @Test
     void omitsTheConditionUntilTheClusterSupportsIt() throws Exception {
         try (var node = new MockNode(request -> request.body().has("if_match")
-                        ? new MockNode.Response(409, "{\"code\":\"conflict\"}")
+                        ? new MockNode.Response(
+                                409,
+                                "{\"code\":\"conflict\",\"detail\":\"The request needs feature_level=6, but shard=0 has feature_level=5.\"}")
                         : createResponse("{'version':%d}", 2));
                 var client = node.createClient()) {
             client.updateAlias(ALIAS, 7).join();
 
             assertThat(describeRequests(node)).containsExactly("lookup_alias", "update_alias 2", "update_alias");
+        }
+    }
+
+    @Test
+    void keepsTheConditionAfterAnotherConflict() throws Exception {
+        try (var node = new MockNode(request -> isRead(request)
+                        ? createResponse("{'version':%d}", 2)
+                        : new MockNode.Response(409, "{\"code\":\"conflict\",\"detail\":\"The BIC is in use.\"}"));
+                var client = node.createClient()) {
+            assertThat(getStatus(client.setApprovalUrl("bank", null))).isEqualTo(409);
+
+            assertThat(describeRequests(node)).containsExactly("get_settings_version", "update_participant 2");
         }
     }
 

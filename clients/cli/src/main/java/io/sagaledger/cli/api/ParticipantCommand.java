@@ -176,7 +176,7 @@ public final class ParticipantCommand {
                             summary == null ? noQuotas : Objects.requireNonNullElse(summary.quotas(), noQuotas);
                     Participant.Quotas updated = options.applyTo(current);
                     return key.applyTo(client)
-                            .putQuotas(name, updated)
+                            .updateQuotas(name, options::applyTo)
                             .thenApply(participant -> new QuotaResult(participant, participant.quotas()))
                             // The body includes the omitted quotas, so a retry has another body once they have changed.
                             .exceptionallyCompose(

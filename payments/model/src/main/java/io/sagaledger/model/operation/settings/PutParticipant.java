@@ -89,13 +89,13 @@ public record PutParticipant(
         return new PutParticipant(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, controls, change);
     }
 
-    /** Returns the fields that this write sets or removes, in the order of their declaration. */
+    /** Returns the fields that this write sets or removes, in the order of their declaration. An approval's URL stands for all fields that decide that approval. */
     public List<Field> listChangedFields() {
         return Map.of(
                         Field.APPROVAL_URL,
-                        approvalUrl.present(),
+                        approvalUrl.present() || delivery.approvesDebits() != null || delivery.pull() != null,
                         Field.CREDIT_APPROVAL_URL,
-                        creditApprovalUrl.present(),
+                        creditApprovalUrl.present() || delivery.approvesCredits() != null || delivery.pull() != null,
                         Field.QUOTAS,
                         quotas.present(),
                         Field.STATUS,
@@ -104,10 +104,6 @@ public record PutParticipant(
                         controls.idRanges() != null,
                         Field.DELIVERY,
                         delivery.pull() != null || delivery.iso20022() != null,
-                        Field.APPROVES_DEBITS,
-                        delivery.approvesDebits() != null,
-                        Field.APPROVES_CREDITS,
-                        delivery.approvesCredits() != null,
                         Field.MAX_STREAMS,
                         delivery.maxStreams() != null,
                         Field.BIC,
