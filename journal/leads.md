@@ -108,3 +108,4 @@ Faults behind proxies, a full ledger heap, large index merges, the client on Jav
 - The key lookups of an e-mail alias with several stored forms and its write are not atomic ([F1001](bugs/F1001-alias-retry-applies-under-another-form.md)).
 - With two returns of one payment in a message, a pacs.028 without `OrgnlInstrId` reports either. One about a pacs.008 that got `RC01`, and whose `TxId` no payment holds, gets `AG09` instead of that rejection.
 - A pacs.008 that expires before its claim shows as `expired` to a lookup by payer and key, although a copy can pay after its IBAN has moved. No bank is notified of the expiry (F990).
+- By the code, a pacs.028 can still report the wrong transaction of a message that was corrected under the same ids ([F1011](bugs/F1011-pacs028-rejects-corrected-transaction.md), [F1012](bugs/F1012-pacs028-rejects-return-with-colliding-ids.md)).

@@ -380,3 +380,8 @@ The manual lists [those that are open](../../docs/known-issues.md), and [leads](
 - [F1005: An e-mail alias with an expanding domain label got 500](F1005-expanding-email-label-gets-500.md)
 - [F1020, F1021, F1022, F1023: More gaps of the conditional updates](F1020-more-gaps-of-conditional-updates.md)
 - [T11, T13, T14: Gaps of the suite](T11-T14-gaps-of-the-suite.md)
+- [F1010: A pacs.004 that got `DT01` paid when it had one more reference](F1010-return-paid-after-dt01.md)
+- [F1011: A pacs.028 got `RJCT` for a corrected return or recall](F1011-pacs028-rejects-corrected-transaction.md)
+- [F1012: A pacs.028 got `RJCT` for a paid return if two ids collided](F1012-pacs028-rejects-return-with-colliding-ids.md)
+- [F1013: A pacs.028 gets `ACSC` for a pacs.008 with an invalid account](F1013-pacs028-confirms-rejected-pacs008.md)
+- [F1014: A new camt.056 got the outcome of an earlier recall](F1014-recall-id-equals-assignment-id.md)
